@@ -107,7 +107,7 @@ func (c *Cluster) forgetDropped(ctx context.Context) {
 		dropped = maps.Clone(v.Demands)
 		maps.DeleteFunc(dropped, func(id base.DatabaseID, _ placement.Amounts) bool { return v.Databases[id].Owner != "" })
 	})
-	for _, named := range c.System.Last().Databases {
+	for _, named := range c.System.Last().Databases() {
 		delete(dropped, named.ID)
 	}
 	for id := range dropped {

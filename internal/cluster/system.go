@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	readSystem rpc.Method[system.Version, *system.State] = "system.read/1"
+	readSystem rpc.Method[system.Position, *system.Delta] = "system.read/2"
+	// readWhole takes its place when either node is of release 0.2.0.
+	readWhole rpc.Method[system.Version, *system.Whole] = "system.read/1"
 	// applySystem answers false for system.ErrStale.
 	applySystem rpc.Method[system.Change, bool]          = "system.apply/2"
 	putBarrier  rpc.Method[base.DatabaseID, txn.Barrier] = "system.mark/1"
@@ -34,17 +36,22 @@ type changeNotice struct {
 // owner like any other, and the rest call that.
 type sharedSystem struct{ c *Cluster }
 
-func (s sharedSystem) Read(ctx context.Context, since system.Version) (state *system.State, err error) {
+func (s sharedSystem) Read(ctx context.Context, from system.Position) (delta *system.Delta, err error) {
 	c := s.c
 	err = c.Peers.Chase(ctx, c.self, func(at rpc.ID) (err error) {
-		if at == c.self {
-			state, err = c.readSystem(ctx, c.self, since)
-		} else {
-			state, err = readSystem.Call(ctx, c.Peers, at, since)
+		switch {
+		case at == c.self:
+			delta, err = c.readSystem(ctx, c.self, from)
+		case at.Supports(version.Release030):
+			delta, err = readSystem.Call(ctx, c.Peers, at, from)
+		default:
+			var whole *system.Whole
+			whole, err = readWhole.Call(ctx, c.Peers, at, from.Complete())
+			delta = whole.Delta()
 		}
 		return repeatable(err)
 	})
-	return state, err
+	return delta, err
 }
 
 func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
@@ -103,6 +110,9 @@ func ownerHasLeft(err error) bool {
 
 func (c *Cluster) serveSystem() {
 	readSystem.Serve(c.Peers, c.readSystem)
+	readWhole.Serve(c.Peers, func(ctx context.Context, reader rpc.ID, since system.Version) (*system.Whole, error) {
+		return c.invalidator.ReadWhole(ctx, system.Reader(reader), since)
+	})
 	applySystem.Serve(c.Peers, c.applySystem)
 	putBarrier.Serve(c.Peers, c.putBarrier)
 	systemChanged.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, notice changeNotice) (struct{}, error) {
@@ -119,8 +129,8 @@ func (c *Cluster) putBarrier(ctx context.Context, _ rpc.ID, id base.DatabaseID) 
 	return system.Local{Opener: c}.Barrier(ctx, id)
 }
 
-func (c *Cluster) readSystem(ctx context.Context, reader rpc.ID, since system.Version) (*system.State, error) {
-	return c.invalidator.Read(ctx, system.Reader(reader), since)
+func (c *Cluster) readSystem(ctx context.Context, reader rpc.ID, at system.Position) (*system.Delta, error) {
+	return c.invalidator.Read(ctx, system.Reader(reader), at)
 }
 
 func (c *Cluster) applySystem(ctx context.Context, _ rpc.ID, change system.Change) (applied bool, _ error) {
@@ -137,11 +147,7 @@ func (s sharedSystem) Tell(ctx context.Context, reader system.Reader) bool {
 		s.c.System.CatchUp(context.WithoutCancel(ctx))
 		return true
 	}
-	notice := changeNotice{system.GivenStoreTimeout(ctx)}
-	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= notice.StoreTimeout {
-		notice.StoreTimeout = 0 // nobody waits that long for the answer, so the reader would give up its copy for nothing
-	}
-	_, err := systemChanged.Call(ctx, s.c.Peers, rpc.ID(reader), notice)
+	_, err := systemChanged.Call(ctx, s.c.Peers, rpc.ID(reader), changeNotice{system.GivenStoreTimeout(ctx)})
 	return err == nil
 }
 

@@ -22,10 +22,10 @@ func (p *Process) followPaces() {
 	})
 	follower.Go(func() {
 		for clock.Sleep(ctx, time.Second) == nil {
-			settings := p.system.Last().Settings
+			state := p.system.Last()
 			for id, manager := range p.node.All() {
 				pace := p.cfg.Options.Pace
-				if own := settings[id].Pace; own > 0 {
+				if own := state.Settings(id).Pace; own > 0 {
 					pace.Max = float64(own)
 				}
 				manager.DB().SetPace(pace)

@@ -430,12 +430,11 @@ func (p *Process) checkRootPassword(accounts system.Accounts) error {
 	if accounts.Version == 0 && p.cfg.RootPassword == "" {
 		return fmt.Errorf("refusing to listen on %v without a root password: set VARVE_ROOT_PASSWORD, or listen on 127.0.0.1", p.MySQLAddr)
 	}
-	open, err := account.RootIsOpen(accounts)
-	if open {
+	if account.RootIsOpen(accounts) {
 		return fmt.Errorf("refusing to listen on %v, as root has no password in this store: "+
 			"listen on 127.0.0.1 and run ALTER USER root IDENTIFIED BY '...' first", p.MySQLAddr)
 	}
-	return err
+	return nil
 }
 
 func (p *Process) startSharing() error {

@@ -107,9 +107,9 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 	all := state.WithSystem()
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		d := all[name]
-		s.addDatabase(d, cmp.Or(state.Settings[d.ID].Pace, g.Pace), members, reports)
+		s.addDatabase(d, cmp.Or(state.Settings(d.ID).Pace, g.Pace), members, reports)
 		added := &s.Databases[len(s.Databases)-1]
-		added.takeSettings(state.Settings[d.ID])
+		added.takeSettings(state.Settings(d.ID))
 		added.Size, added.StorageDollarsPerMonth = sizes[d.ID], round(storageDollars(sizes[d.ID]))
 		s.StoredBytes += ownBytes(added.Size)
 	}

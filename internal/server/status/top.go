@@ -114,7 +114,7 @@ func (g *Gatherer) Top(ctx context.Context, database string, limit int) Top {
 	top, _, _ := g.shared.Do(fmt.Sprint("top ", limit, " ", database), func() (any, error) {
 		request := activity.Request{Topics: ^activity.Databases, Databases: map[base.DatabaseID]bool{activity.NoDatabase: database == ""}, Limit: limit}
 		names := map[base.DatabaseID]string{}
-		for _, d := range g.System.Last().Databases {
+		for _, d := range g.System.Last().Databases() {
 			if database == "" || d.Is(database) {
 				names[d.ID], request.Databases[d.ID] = d.Name, true
 			}

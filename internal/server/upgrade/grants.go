@@ -12,10 +12,10 @@ import (
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// upgradedAccounts pins the grants of earlier releases to the tables that they cover now.
-func (u Upgrader) upgradedAccounts(ctx context.Context, state *system.State, outlines map[base.DatabaseID]*storage.Outline) (*system.Accounts, error) {
+// upgradedAccounts gives each account a row, and pins the grants of earlier releases to the tables that they cover now.
+func (u Upgrader) upgradedAccounts(ctx context.Context, state *system.State, outlines map[base.DatabaseID]*storage.Outline) (system.Change, error) {
 	if err := u.readGranted(ctx, state, outlines); err != nil {
-		return nil, err
+		return system.Change{}, err
 	}
 	return account.Upgraded(state.Accounts, u.System.Now(), func(database, table string) ([]string, error) {
 		if entry, exists := state.Lookup(database); exists {

@@ -9,7 +9,6 @@ package upgrade
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -74,13 +73,13 @@ func (u Upgrader) Plan(ctx context.Context) (Plan, error) {
 }
 
 func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, error) {
-	names := slices.Sorted(maps.Keys(state.Databases))
-	surveyed := make([]Database, len(names))
+	entries := state.Databases()
+	surveyed := make([]Database, len(entries))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelSurveys)
-	for i, name := range names {
-		entry, d := state.Databases[name], &surveyed[i]
-		d.Name, d.ReadOnly = entry.Name, state.Settings[entry.ID].ReadOnly
+	for i, entry := range entries {
+		d := &surveyed[i]
+		d.Name, d.ReadOnly = entry.Name, state.Settings(entry.ID).ReadOnly
 		group.Go(func() error {
 			outline, err := u.Outline(ctx, entry)
 			if err == nil {
@@ -136,12 +135,12 @@ func (u Upgrader) Finalise(ctx context.Context) error {
 		return err
 	}
 	return u.System.Update(ctx, func(state *system.State) (change system.Change, err error) {
-		change.Finalise = version.Latest
 		if !state.Active(version.Release030) {
-			if change.Accounts, err = u.upgradedAccounts(ctx, state, outlines); err != nil {
+			if change, err = u.upgradedAccounts(ctx, state, outlines); err != nil {
 				return change, err
 			}
 		}
+		change.Finalise = version.Latest
 		if state.Cluster.Retention == 0 {
 			change.Cluster = &system.ClusterChange{Old: state.Cluster, New: state.Cluster}
 			change.Cluster.New.Retention, err = u.longestRetentionFlag(ctx)

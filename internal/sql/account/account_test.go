@@ -15,12 +15,12 @@ import (
 type store struct {
 	t      *testing.T
 	stored system.Accounts
-	tables *mysql_db.MySQLDb
+	tables *Tables
 }
 
-func newStore(t *testing.T) *store { return &store{t: t, tables: mysql_db.CreateEmptyMySQLDb()} }
+func newStore(t *testing.T) *store { return &store{t: t, tables: NewTables()} }
 
-func (s *store) Grants() *mysql_db.MySQLDb { return s.tables }
+func (s *store) Grants() *Tables           { return s.tables }
 func (s *store) Accounts() system.Accounts { return s.stored }
 
 func (s *store) must(err error) {
@@ -30,12 +30,9 @@ func (s *store) must(err error) {
 	}
 }
 
-func (s *store) save(scratch *mysql_db.MySQLDb, editor *mysql_db.Editor) {
-	scratch.SetPersister(saveTo{&s.stored.Data})
-	s.must(scratch.Persist(nil, editor))
-	editor.Close()
-	s.stored.Version++
-	s.must(Load(s.tables, s.stored, time.Now()))
+func (s *store) save(data []byte) {
+	s.stored = system.Accounts{Version: s.stored.Version + 1, Data: data, Received: 1}
+	s.tables.Load(s.stored)
 }
 
 // editAsEarlierBuild loads and saves the accounts with the library alone.
@@ -46,18 +43,21 @@ func (s *store) editAsEarlierBuild(change func(*mysql_db.Editor)) {
 		s.must(scratch.OverwriteUsersAndGrantData(nil, editor, s.stored.Data))
 	}
 	change(editor)
-	s.save(scratch, editor)
+	var data []byte
+	scratch.SetPersister(saveTo{&data})
+	s.must(scratch.Persist(nil, editor))
+	s.save(data)
 }
 
 func (s *store) run(statement string) {
 	s.t.Helper()
 	ast, err := sqlparser.Parse(statement)
 	s.must(err)
-	scratch, err := copyOf(s.stored, time.Now())
-	s.must(err)
-	e := &edit{tables: scratch.Editor(), actor: Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}}}
+	e := &edit{tables: newEditor(s.stored), actor: Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}}}
 	s.must(e.apply(ast))
-	s.save(scratch, e.tables)
+	before, after := e.tables.finish(1)
+	_, whole := inStoredForm(s.stored, before, after, false)
+	s.save(whole.Data)
 }
 
 // createAsEarlierBuild makes an account that has no stored ID, in place of any of that name.
@@ -90,7 +90,11 @@ func TestStoredGrantsOnOneObjectAreMerged(t *testing.T) {
 	if held := u.Privileges(); !held.Database("photos").Has(sql.PrivilegeType_Select, sql.PrivilegeType_Insert) || len(held.ToSliceDynamic(true)) != 1 {
 		t.Error("loading took a privilege away")
 	}
-	if count := countObjectGrants(s.tables)["photos"]; count != 1 {
+	count := 0
+	for _, value := range s.tables.Reader().scan(objectsTag) {
+		count += decodeObjectGrants(value).count()
+	}
+	if count != 1 {
 		t.Errorf("one table counts as %d", count)
 	}
 	s.run("revoke select, insert on photos.* from u")

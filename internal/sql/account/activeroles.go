@@ -19,17 +19,12 @@ import (
 
 var errNotGranted = sqlerr.Code{Number: 3530, State: "HY000"}
 
-// roleSource is a mysql_db.Reader or Editor.
-type roleSource interface {
-	GetToUserRoleEdges(mysql_db.RoleEdgesToKey) []*mysql_db.RoleEdge
-}
-
-func grantedRoles(accounts roleSource, user *mysql_db.User) []*mysql_db.RoleEdge {
-	return slices.Clone(accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host}))
+func grantedRoles(accounts *Reader, user *mysql_db.User) []*mysql_db.RoleEdge {
+	return accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host})
 }
 
 // ActiveRoles returns the grants of the account's own roles that are in force. The choice is a value of parse.RolesVariable.
-func ActiveRoles(accounts *mysql_db.Reader, user *mysql_db.User, choice string) []*mysql_db.RoleEdge {
+func ActiveRoles(accounts *Reader, user *mysql_db.User, choice string) []*mysql_db.RoleEdge {
 	granted := grantedRoles(accounts, user)
 	if choice != "" {
 		var roles parse.Roles
@@ -52,7 +47,7 @@ func chosen(granted []*mysql_db.RoleEdge, roles parse.Roles) []*mysql_db.RoleEdg
 }
 
 // CheckChoice refuses a value of parse.RolesVariable that asks for a role which the account has not been granted.
-func CheckChoice(accounts *mysql_db.Reader, user *mysql_db.User, choice string) error {
+func CheckChoice(accounts *Reader, user *mysql_db.User, choice string) error {
 	var roles parse.Roles
 	if choice != "" && json.Unmarshal([]byte(choice), &roles) != nil {
 		return sql.ErrInvalidSystemVariableValue.New(parse.RolesVariable, choice)
@@ -60,7 +55,7 @@ func CheckChoice(accounts *mysql_db.Reader, user *mysql_db.User, choice string) 
 	return checkGranted(accounts, user, roles)
 }
 
-func checkGranted(accounts roleSource, user *mysql_db.User, roles parse.Roles) error {
+func checkGranted(accounts *Reader, user *mysql_db.User, roles parse.Roles) error {
 	granted := grantedRoles(accounts, user)
 	for _, name := range roles.Named {
 		if !roles.AllBut && !slices.ContainsFunc(granted, func(edge *mysql_db.RoleEdge) bool { return isNamed(name, edge.FromUser, edge.FromHost) }) {
@@ -83,12 +78,12 @@ func (e *edit) setDefaultRoles(ast *parse.DefaultRoles) error {
 		if err := e.actor.mayAlter(user.User == e.actor.User && user.Host == e.actor.Host); err != nil {
 			return err
 		}
-		if err := checkGranted(e.tables, user, ast.Roles); err != nil {
+		if err := checkGranted(e.tables.Reader, user, ast.Roles); err != nil {
 			return err
 		}
 		stored := attributesOf(user)
 		stored.DefaultRoles = []string{}
-		for _, edge := range chosen(grantedRoles(e.tables, user), ast.Roles) {
+		for _, edge := range chosen(grantedRoles(e.tables.Reader, user), ast.Roles) {
 			stored.DefaultRoles = append(stored.DefaultRoles, roleKey(edge))
 		}
 		stored.storeIn(user)

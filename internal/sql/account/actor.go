@@ -55,7 +55,7 @@ func (a Actor) require(choices ...sql.PrivilegeType) error {
 	return nil
 }
 
-// permit checks a statement before the tables are copied for it, which takes long if there are many accounts.
+// permit checks a statement before the system database is read for it.
 func (a Actor) permit(ast sqlparser.Statement) (err error) {
 	switch ast := ast.(type) {
 	case *sqlparser.CreateRole:

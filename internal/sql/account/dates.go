@@ -34,8 +34,8 @@ func roleKey(edge *mysql_db.RoleEdge) string {
 }
 
 // datedGrants returns the keys of an account's own grants that need a date.
-func datedGrants(tables *mysql_db.Editor, user *mysql_db.User) (keys []string) {
-	for _, edge := range grantedRoles(tables, user) {
+func (r *record) datedGrants() (keys []string) {
+	for _, edge := range r.roles {
 		keys = append(keys, roleKey(edge))
 	}
 	add := func(held []sql.PrivilegeType, database, table string) {
@@ -45,8 +45,8 @@ func datedGrants(tables *mysql_db.Editor, user *mysql_db.User) (keys []string) {
 			}
 		}
 	}
-	add(user.PrivilegeSet.ToSlice(), "", "")
-	for _, database := range user.PrivilegeSet.GetDatabases() {
+	add(r.user.PrivilegeSet.ToSlice(), "", "")
+	for _, database := range r.user.PrivilegeSet.GetDatabases() {
 		add(database.ToSlice(), database.Name(), "")
 		for _, table := range database.GetTables() {
 			add(table.ToSlice(), database.Name(), table.Name())
@@ -56,42 +56,40 @@ func datedGrants(tables *mysql_db.Editor, user *mysql_db.User) (keys []string) {
 }
 
 // dateGrants gives a date to each grant that has none, and forgets what is recorded of those that have been revoked.
-func dateGrants(tables *mysql_db.Editor, now time.Time) {
-	tables.VisitUsers(func(user *mysql_db.User) {
-		stored, dates := attributesOf(user), map[string]base.Timestamp{}
-		for _, key := range datedGrants(tables, user) {
-			dates[key] = cmp.Or(stored.Since[key], base.TimestampOf(now))
-		}
-		if !maps.Equal(dates, stored.Since) {
-			stored.Since = dates
-			stored.DefaultRoles = slices.DeleteFunc(stored.DefaultRoles, func(key string) bool { return dates[key] == 0 })
-			stored.storeIn(user)
-		}
-	})
+func (r *record) dateGrants(now base.Timestamp) {
+	stored, dates := attributesOf(r.user), map[string]base.Timestamp{}
+	for _, key := range r.datedGrants() {
+		dates[key] = cmp.Or(stored.Since[key], now)
+	}
+	if !maps.Equal(dates, stored.Since) {
+		stored.Since = dates
+		stored.DefaultRoles = slices.DeleteFunc(stored.DefaultRoles, func(key string) bool { return dates[key] == 0 })
+		stored.storeIn(r.user)
+	}
 }
 
-// Upgraded returns the next version of the accounts, in which every grant is pinned, and dates from now. An earlier
+// Upgraded returns the change that gives each account its row, in which every grant is pinned, and dates from now. An earlier
 // build may have revoked a grant and made it again without touching its date, so none is kept past the last such node.
-func Upgraded(accounts system.Accounts, now time.Time, spellingsOf Spellings) (*system.Accounts, error) {
-	return edited(accounts, now, func(tables *mysql_db.MySQLDb) (err error) {
-		editor := tables.Editor()
-		defer editor.Close()
-		editor.VisitUsers(func(user *mysql_db.User) {
-			was := attributesOf(user)
-			kept := attributes{ID: was.ID, Pins: was.Pins}
-			if err == nil {
-				err = pinAll(user, &kept, spellingsOf)
-			}
-			kept.storeIn(user)
-		})
-		return err
-	})
+func Upgraded(accounts system.Accounts, now time.Time, spellingsOf Spellings) (change system.Change, _ error) {
+	tables := newEditor(accounts)
+	for _, r := range tables.all() {
+		user := tables.record(r.user.User, r.user.Host).user
+		was := attributesOf(user)
+		kept := attributes{ID: was.ID, Pins: was.Pins}
+		if err := pinAll(user, &kept, spellingsOf); err != nil {
+			return change, err
+		}
+		kept.storeIn(user)
+	}
+	before, after := tables.finish(base.TimestampOf(now))
+	change.AccountRows, change.Accounts = inStoredForm(accounts, before, after, true)
+	return change, nil
 }
 
 // HeldSince returns the earliest time from which an account has held a dated privilege on a table, or on a whole
 // database if that is empty. Through a role, that is from when the role and its grant were both there.
 // It returns zero for an account that has SUPER, and Never for one that lacks the privilege.
-func HeldSince(accounts *mysql_db.Reader, user *mysql_db.User, privilege sql.PrivilegeType, database, table string) base.Timestamp {
+func HeldSince(accounts *Reader, user *mysql_db.User, privilege sql.PrivilegeType, database, table string) base.Timestamp {
 	earliest := Never
 	for holder, since := range rolesSince(accounts, user) {
 		if holder.PrivilegeSet.Has(sql.PrivilegeType_Super) {
@@ -109,13 +107,18 @@ func HeldSince(accounts *mysql_db.Reader, user *mysql_db.User, privilege sql.Pri
 }
 
 // rolesSince returns an account and its roles, each with the earliest time at which a whole chain of grants led to it.
-func rolesSince(accounts *mysql_db.Reader, user *mysql_db.User) map[*mysql_db.User]base.Timestamp {
+func rolesSince(accounts *Reader, user *mysql_db.User) map[*mysql_db.User]base.Timestamp {
 	reached := map[*mysql_db.User]base.Timestamp{user: 0}
+	// An account may be decoded twice, so the first copy stands for it.
+	first := map[mysql_db.UserPrimaryKey]*mysql_db.User{{User: user.User, Host: user.Host}: user}
 	for queue := []*mysql_db.User{user}; len(queue) > 0; queue = queue[1:] {
 		grantee := queue[0]
 		dates := attributesOf(grantee).Since
 		for _, edge := range grantedRoles(accounts, grantee) {
-			role, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost})
+			name := mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}
+			role, exists := accounts.GetUser(name)
+			role = cmp.Or(first[name], role)
+			first[name] = role
 			since := max(reached[grantee], cmp.Or(dates[roleKey(edge)], Never))
 			if known, seen := reached[role]; exists && (!seen || since < known) {
 				reached[role], queue = since, append(queue, role)

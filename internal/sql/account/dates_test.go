@@ -12,7 +12,7 @@ import (
 )
 
 func TestAGrantOfAnEarlierBuildCountsFromTheUpgrade(t *testing.T) {
-	s := &store{t: t, tables: mysql_db.CreateEmptyMySQLDb()}
+	s := newStore(t)
 	s.editAsEarlierBuild(func(tables *mysql_db.Editor) {
 		user := &mysql_db.User{User: "ann", Host: "%", PrivilegeSet: mysql_db.NewPrivilegeSet()}
 		user.PrivilegeSet.AddDatabase("Shop", sql.PrivilegeType_Select)
@@ -21,10 +21,8 @@ func TestAGrantOfAnEarlierBuildCountsFromTheUpgrade(t *testing.T) {
 	hour := func(n int) time.Time { return time.Date(2027, 1, 4, n, 0, 0, 0, time.UTC) }
 	expect := func(accounts system.Accounts, loaded, want time.Time) Identity {
 		t.Helper()
-		tables, err := copyOf(accounts, loaded)
-		s.must(err)
-		reader := tables.Reader()
-		defer reader.Close()
+		accounts.Received = base.TimestampOf(loaded)
+		reader := Read(accounts)
 		ann := Find(reader, "ann", "%")
 		if since := HeldSince(reader, ann, sql.PrivilegeType_Select, "shop", "items"); since != base.TimestampOf(want) {
 			t.Errorf("the grant dates from %v, want %v", since, want)
@@ -36,13 +34,13 @@ func TestAGrantOfAnEarlierBuildCountsFromTheUpgrade(t *testing.T) {
 	}
 	identity := expect(s.stored, hour(1), hour(1))
 
-	changed, err := edited(s.stored, hour(2), func(*mysql_db.MySQLDb) error { return nil })
-	s.must(err)
+	s.stored.Received = base.TimestampOf(hour(2))
+	_, changed := inStoredForm(s.stored, nil, nil, false)
 	expect(*changed, hour(3), hour(2))
 
 	upgraded, err := Upgraded(*changed, hour(4), nil)
 	s.must(err)
-	if expect(*upgraded, hour(5), hour(4)) != identity {
+	if expect(system.NewAccounts(3, upgraded.AccountRows), hour(5), hour(4)) != identity {
 		t.Error("the account has a new identity, which would end its sessions")
 	}
 }

@@ -52,11 +52,11 @@ func NeedsNative(user *mysql_db.User) bool {
 }
 
 // AnyNeedsNative reports whether NeedsNative is true of some account.
-func AnyNeedsNative(tables *mysql_db.MySQLDb) (found bool) {
-	accounts := tables.Reader()
-	defer accounts.Close()
-	accounts.VisitUsers(func(user *mysql_db.User) { found = found || NeedsNative(user) })
-	return found
+func AnyNeedsNative(tables *Tables) bool {
+	for range tables.Reader().scan(nativeTag) {
+		return true
+	}
+	return false
 }
 
 // Digests remembers those of the passwords that have been checked against a slow hash. A nil one remembers nothing.

@@ -3,7 +3,6 @@ package account
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -31,8 +30,8 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 	if err != nil {
 		return err
 	}
-	err = change(ctx, cache, maxBytes, granted.database, func(state *system.State, scratch *mysql_db.MySQLDb) error {
-		if err := granted.checkSpelling(cache, state, spellings); err != nil {
+	err = change(ctx, cache, maxBytes, granted.database, func(state *system.State, tables editor) error {
+		if err := granted.checkSpelling(cache, state, tables.rows, spellings); err != nil {
 			return err
 		}
 		if err := state.ClusterVersion().Require(version.Release030, "DEFAULT ROLE"); err != nil && setsDefaultRoles(ast) {
@@ -41,14 +40,7 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 		if err := state.ClusterVersion().Require(version.Release030, "REPLICATION SLAVE on a database"); err != nil && grantsFeed(ast, granted) {
 			return err
 		}
-		before := countObjectGrants(scratch)
-		e := &edit{scratch.Editor(), actor, spellings}
-		err := e.apply(ast)
-		e.tables.Close()
-		if err != nil {
-			return err
-		}
-		return checkObjectGrants(before, countObjectGrants(scratch))
+		return (&edit{tables, actor, spellings}).apply(ast)
 	})
 	// These are what a retry gets if the first try was made, so they promise as much as its success would have.
 	if sqlerr.NoSuchAccount.Is(err) || sqlerr.NoSuchGrant.Is(err) {
@@ -57,9 +49,9 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 	return err
 }
 
-// edit is one statement's change to a scratch copy of the tables, which is dropped if that fails half way.
+// edit is one statement's change to the accounts.
 type edit struct {
-	tables    *mysql_db.Editor
+	tables    editor
 	actor     Actor
 	spellings []string // of the table that a GRANT names, if it exists
 }
@@ -85,7 +77,7 @@ func (e *edit) apply(ast sqlparser.Statement) error {
 	case *parse.DefaultRoles:
 		return e.setDefaultRoles(ast)
 	case *sqlparser.RevokeRole:
-		return e.eachEdge(ast.Roles, ast.From, ast.IfExists, ast.IgnoreUnknownUser, e.tables.RemoveRoleEdge)
+		return e.eachEdge(ast.Roles, ast.From, ast.IfExists, ast.IgnoreUnknownUser, func(role, user *mysql_db.User) { e.tables.revokeRole(role, user) })
 	}
 	return unsupported("This statement on accounts")
 }
@@ -118,7 +110,7 @@ func (e *edit) create(name sqlparser.AccountName, user *mysql_db.User, ifNotExis
 		return sqlerr.NoSuchAccount.New("Operation failed: the account '%s'@'%s' exists", user.User, user.Host)
 	}
 	storeID(user, newID())
-	e.tables.PutUser(user)
+	e.tables.add(user)
 	return nil
 }
 
@@ -188,56 +180,19 @@ func (e *edit) drop(names []sqlparser.AccountName, ifExists bool) error {
 		if !user.Locked && !e.actor.has(sql.PrivilegeType_CreateUser) { // it is no role, whatever the statement calls it
 			return e.actor.require(sql.PrivilegeType_CreateUser)
 		}
-		e.tables.RemoveUser(mysql_db.UserPrimaryKey{User: user.User, Host: user.Host})
-		e.tables.RemoveRoleEdgesFromKey(mysql_db.RoleEdgesFromKey{FromUser: user.User, FromHost: user.Host})
-		e.tables.RemoveRoleEdgesToKey(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host})
+		e.tables.remove(user)
 	}
 	return err
 }
 
 // eachEdge visits each pair of a role and an account.
-func (e *edit) eachEdge(roleNames, userNames []sqlparser.AccountName, skipRoles, skipUsers bool, visit func(mysql_db.RoleEdgesPrimaryKey)) error {
+func (e *edit) eachEdge(roleNames, userNames []sqlparser.AccountName, skipRoles, skipUsers bool, visit func(role, user *mysql_db.User)) error {
 	roles, noRole := e.find(roleNames, skipRoles)
 	users, noUser := e.find(userNames, skipUsers)
 	for _, role := range roles {
 		for _, user := range users {
-			visit(mysql_db.RoleEdgesPrimaryKey{FromUser: role.User, FromHost: role.Host, ToUser: user.User, ToHost: user.Host})
+			visit(role, user)
 		}
 	}
 	return cmp.Or(noRole, noUser)
-}
-
-// Every node holds all accounts in memory, and reads them again after each change. A tenant
-// that has GRANT OPTION can add to them, so it has a limit for its database, and all tenants
-// together must leave room for administrators. A change that adds nothing is never refused.
-const (
-	maxObjectGrants   = 2000 // on the tables and procedures of one database, over all accounts
-	maxBytesByTenants = 12 << 20
-	maxBytesByAdmins  = 16 << 20
-)
-
-// countObjectGrants is keyed by folded database name.
-func countObjectGrants(tables *mysql_db.MySQLDb) map[string]int {
-	counts := map[string]int{}
-	reader := tables.Reader()
-	defer reader.Close()
-	reader.VisitUsers(func(user *mysql_db.User) {
-		for _, database := range user.PrivilegeSet.GetDatabases() {
-			counts[system.Fold(database.Name())] += len(database.GetTables()) + len(database.GetRoutines())
-		}
-	})
-	return counts
-}
-
-func checkObjectGrants(before, after map[string]int) error {
-	for database, count := range after {
-		if count > max(maxObjectGrants, before[database]) {
-			return tooLarge(fmt.Sprintf("%d grants on the tables and procedures of '%s'", maxObjectGrants, database))
-		}
-	}
-	return nil
-}
-
-func tooLarge(limit string) error {
-	return sqlerr.TooLarge.New("Over the limit of %s; nothing was changed", limit)
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 func TestTheUpgradePinsAnEarlierBuildsGrantToTheTableThatItCovers(t *testing.T) {
@@ -21,7 +23,6 @@ func TestTheUpgradePinsAnEarlierBuildsGrantToTheTableThatItCovers(t *testing.T) 
 	expect := func(want string) {
 		t.Helper()
 		reader := s.tables.Reader()
-		defer reader.Close()
 		var covered []string
 		for table := range strings.FieldsSeq("users Users USERS later Later fresh Fresh") {
 			if HeldBy(reader, Find(reader, "ann", "%"), "").OnTable("shop", table, sql.PrivilegeType_Select) {
@@ -38,6 +39,6 @@ func TestTheUpgradePinsAnEarlierBuildsGrantToTheTableThatItCovers(t *testing.T) 
 		return map[string][]string{"USERS": {"users"}, "fresh": {"Fresh"}}[table], nil
 	})
 	s.must(err)
-	s.must(Load(s.tables, *upgraded, time.Now()))
+	s.tables.Load(system.NewAccounts(s.stored.Version+1, upgraded.AccountRows))
 	expect("users USERS later fresh")
 }

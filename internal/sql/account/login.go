@@ -25,7 +25,7 @@ type Login struct {
 }
 
 // Authenticate returns the account that a login is good for, or nil.
-func Authenticate(tables *mysql_db.MySQLDb, login Login) *mysql_db.User {
+func Authenticate(tables *Tables, login Login) *mysql_db.User {
 	user := Match(tables, login.User, login.Host)
 	if user == nil || user.Locked || !login.secureEnoughFor(user) || !login.hasPasswordOf(user) {
 		return nil
@@ -72,7 +72,7 @@ func SameLogin(a, b *mysql_db.User) bool {
 }
 
 // IsAdmin reports whether a login is good, and its account itself has the SUPER privilege.
-func IsAdmin(tables *mysql_db.MySQLDb, login Login) bool {
+func IsAdmin(tables *Tables, login Login) bool {
 	user := Authenticate(tables, login)
 	return user != nil && user.PrivilegeSet.Has(sql.PrivilegeType_Super)
 }

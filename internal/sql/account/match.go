@@ -31,9 +31,8 @@ func foldHost(host string) string { return strings.ToLower(host) }
 
 // Match returns the one account that a login from an address is checked against, or nil. As in MySQL, that is the
 // account with the most specific host, among those that have the user's name and those that have no name.
-func Match(tables *mysql_db.MySQLDb, user, address string) *mysql_db.User {
+func Match(tables *Tables, user, address string) *mysql_db.User {
 	accounts := tables.Reader()
-	defer accounts.Close()
 	candidates := slices.Concat(accounts.GetUsersByUsername(user), accounts.GetUsersByUsername(""))
 	candidates = slices.DeleteFunc(candidates, func(u *mysql_db.User) bool { return !admits(u.Host, address) })
 	if len(candidates) == 0 {

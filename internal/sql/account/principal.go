@@ -13,7 +13,7 @@ import (
 
 // Source is a node's copy of the accounts.
 type Source interface {
-	Grants() *mysql_db.MySQLDb
+	Grants() *Tables
 	// Accounts returns what Grants was loaded from, or something earlier.
 	Accounts() system.Accounts
 }
@@ -30,7 +30,7 @@ type Principal struct {
 
 // standing is a principal at one version of the accounts. It is immutable.
 type standing struct {
-	grants     *mysql_db.MySQLDb
+	grants     *Tables
 	version    system.Version
 	identity   Identity       // zero until it is known
 	roles      string         // see ChooseRoles
@@ -107,7 +107,6 @@ func (p *Principal) lookUp(last *standing, version system.Version) *standing {
 	}
 	next := &standing{grants: grants, version: version, identity: last.identity, roles: last.roles, seen: last.seen, privileges: NothingHeld()}
 	accounts := grants.Reader()
-	defer accounts.Close()
 	if next.user = next.identity.find(accounts); next.user != nil {
 		next.seen, next.privileges = true, HeldBy(accounts, next.user, next.roles)
 		place.Store(next)
@@ -130,7 +129,6 @@ func (p *Principal) Identify() {
 func (p *Principal) identifyClient() Identity {
 	accounts := p.source.Grants().Reader()
 	user := Find(accounts, p.client.User, p.client.Address)
-	accounts.Close()
 	if user == nil {
 		user = Match(p.source.Grants(), p.client.User, p.client.Address)
 		if user != nil && p.forwarded && (user.Plugin != string(mysql.CachingSha2Password) || user.AuthString != "") {

@@ -6,12 +6,12 @@ import (
 )
 
 // Privileges returns an account's privileges, together with those of its ActiveRoles and of all their roles.
-func Privileges(accounts *mysql_db.Reader, user *mysql_db.User, choice string) mysql_db.PrivilegeSet {
+func Privileges(accounts *Reader, user *mysql_db.User, choice string) mysql_db.PrivilegeSet {
 	return HeldBy(accounts, user, choice).PrivilegeSet
 }
 
 // HeldBy is Privileges for those who ask about tables.
-func HeldBy(accounts *mysql_db.Reader, user *mysql_db.User, choice string) Held {
+func HeldBy(accounts *Reader, user *mysql_db.User, choice string) Held {
 	all := NothingHeld()
 	all.add(user)
 	for _, edge := range withTheirRoles(accounts, user.User, user.Host, ActiveRoles(accounts, user, choice)) {
@@ -23,12 +23,12 @@ func HeldBy(accounts *mysql_db.Reader, user *mysql_db.User, choice string) Held 
 }
 
 // Roles returns the grants of roles to an account, active or not, to those roles, and so on.
-func Roles(accounts *mysql_db.Reader, user, host string) []*mysql_db.RoleEdge {
+func Roles(accounts *Reader, user, host string) []*mysql_db.RoleEdge {
 	return withTheirRoles(accounts, user, host, grantedRoles(accounts, &mysql_db.User{User: user, Host: host}))
 }
 
 // withTheirRoles adds to some of an account's roles those that they lead to. The grants may form cycles.
-func withTheirRoles(accounts *mysql_db.Reader, user, host string, edges []*mysql_db.RoleEdge) []*mysql_db.RoleEdge {
+func withTheirRoles(accounts *Reader, user, host string, edges []*mysql_db.RoleEdge) []*mysql_db.RoleEdge {
 	visited := map[mysql_db.RoleEdgesToKey]bool{{ToUser: user, ToHost: host}: true}
 	for i := 0; i < len(edges); i++ {
 		if role := (mysql_db.RoleEdgesToKey{ToUser: edges[i].FromUser, ToHost: edges[i].FromHost}); !visited[role] {
@@ -39,17 +39,6 @@ func withTheirRoles(accounts *mysql_db.Reader, user, host string, edges []*mysql
 	return edges
 }
 
-// grantRole adds an edge. If the edge is there already, it may gain the admin option, but never loses it.
-func grantRole(tables *mysql_db.Editor, key mysql_db.RoleEdgesPrimaryKey, withAdminOption bool) {
-	for _, edge := range tables.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: key.ToUser, ToHost: key.ToHost}) {
-		withAdminOption = withAdminOption || edge.WithAdminOption && edge.FromUser == key.FromUser && edge.FromHost == key.FromHost
-	}
-	tables.RemoveRoleEdge(key)
-	tables.PutRoleEdge(&mysql_db.RoleEdge{
-		FromHost: key.FromHost, FromUser: key.FromUser, ToHost: key.ToHost, ToUser: key.ToUser, WithAdminOption: withAdminOption,
-	})
-}
-
 func (e *edit) grantRoles(ast *sqlparser.GrantRole) error {
-	return e.eachEdge(ast.Roles, ast.To, false, false, func(key mysql_db.RoleEdgesPrimaryKey) { grantRole(e.tables, key, ast.WithAdminOption) })
+	return e.eachEdge(ast.Roles, ast.To, false, false, func(role, user *mysql_db.User) { e.tables.grantRole(role, user, ast.WithAdminOption) })
 }

@@ -1,51 +1,32 @@
 package account
 
 import (
-	"iter"
 	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql/mysql_db/serial"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/spelling"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// storedGrants visits each account's entry for each database. It loads no account, which would take far longer.
-func storedGrants(accounts system.Accounts) iter.Seq[*serial.PrivilegeSetDatabase] {
-	return func(yield func(*serial.PrivilegeSetDatabase) bool) {
-		if len(accounts.Data) == 0 {
-			return
-		}
-		stored, user, database := serial.GetRootAsMySQLDb(accounts.Data, 0), new(serial.User), new(serial.PrivilegeSetDatabase)
-		for i := range stored.UserLength() {
-			stored.User(user, i)
-			set := user.PrivilegeSet(nil)
-			for j := range set.DatabasesLength() {
-				if set.Databases(database, j) && !yield(database) {
-					return
-				}
-			}
+// GrantedOtherwise is a system.Granted. It does not look at the grants on this very spelling, so that it conflicts with none of them.
+func GrantedOtherwise(accounts system.Accounts, name string) string {
+	prefix := grantedTag + databasePart(name)
+	same := kv.Prefix([]byte(prefix + keyPart(name)))
+	for _, others := range kv.Prefix([]byte(prefix)).Subtract([]kv.Span{same}) {
+		for _, spelled := range accounts.Split(split).Scan(others) {
+			return spelled
 		}
 	}
-}
-
-// GrantedDatabases is a system.Granted.
-func GrantedDatabases(accounts system.Accounts) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for database := range storedGrants(accounts) {
-			if !yield(string(database.Name())) {
-				return
-			}
-		}
-	}
+	return ""
 }
 
 // WithTableGrants returns the databases on whose tables there are grants. It may repeat some.
 func WithTableGrants(accounts system.Accounts) (names []string) {
-	for database := range storedGrants(accounts) {
-		if database.TablesLength() > 0 {
-			names = append(names, string(database.Name()))
+	for _, value := range Read(accounts).scan(objectsTag) {
+		if granted := decodeObjectGrants(value); len(granted.Tables) > 0 {
+			names = append(names, granted.Database)
 		}
 	}
 	return names
@@ -53,14 +34,9 @@ func WithTableGrants(accounts system.Accounts) (names []string) {
 
 // CheckTableName refuses a name that no table has, if there are grants on another spelling of it.
 func CheckTableName(accounts system.Accounts, database, name string) error {
-	table := new(serial.PrivilegeSetTable)
-	for granted := range storedGrants(accounts) {
-		if granted.TablesLength() == 0 || !system.SameName(string(granted.Name()), database) {
-			continue
-		}
-		for i := range granted.TablesLength() {
-			granted.Tables(table, i)
-			if err := spelling.CheckGranted(name, string(table.Name())); err != nil {
+	for _, value := range Read(accounts).scan(objectsTag + databasePart(database)) {
+		for _, table := range decodeObjectGrants(value).Tables {
+			if err := spelling.CheckGranted(name, table); err != nil {
 				return err
 			}
 		}
@@ -81,11 +57,11 @@ func (a Actor) grantedBy(ast sqlparser.Statement) (l level, spellings []string, 
 }
 
 // checkSpelling refuses to grant on a name that has another spelling. There are no spellings if no table has the name.
-func (l level) checkSpelling(cache *system.Cache, state *system.State, spellings []string) error {
+func (l level) checkSpelling(cache *system.Cache, state *system.State, accounts system.Accounts, spellings []string) error {
 	if l.database == "" {
 		return nil
 	}
-	if err := cache.CheckName(state, l.database); err != nil || l.table == "" {
+	if err := cache.CheckNameAgainst(state, accounts, l.database); err != nil || l.table == "" {
 		return err
 	}
 	if slices.Contains(spellings, l.table) {
@@ -93,5 +69,5 @@ func (l level) checkSpelling(cache *system.Cache, state *system.State, spellings
 	} else if len(spellings) > 0 {
 		return spelling.Check(l.table, spellings[0])
 	}
-	return CheckTableName(state.Accounts, l.database, l.table)
+	return CheckTableName(accounts, l.database, l.table)
 }

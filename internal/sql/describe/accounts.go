@@ -16,12 +16,22 @@ import (
 
 // accountTables returns the tables of the database mysql. A query needs SELECT on them like on any other.
 func accountTables(ctx *sql.Context) map[string]*listing {
-	all := map[string]*listing{}
+	all, noAccounts := map[string]*listing{}, mysql_db.CreateEmptyMySQLDb()
 	for _, name := range []string{"user", "db", "tables_priv", "procs_priv", "role_edges"} {
-		table, _, _ := hostOf(ctx).Grants().GetTableInsensitive(ctx, name)
-		all[name] = libraryListing(table.Schema(ctx), func(ctx *sql.Context) (sql.RowIter, error) {
-			partitions, err := table.Partitions(ctx)
-			return sql.NewTableRowIter(ctx, table, partitions), err
+		empty, _, _ := noAccounts.GetTableInsensitive(ctx, name)
+		all[name] = libraryListing(empty.Schema(ctx), func(ctx *sql.Context) (sql.RowIter, error) {
+			var rows []sql.Row
+			err := hostOf(ctx).Grants().Reader().VisitTables(func(tables *mysql_db.MySQLDb) error {
+				table, _, _ := tables.GetTableInsensitive(ctx, name)
+				partitions, err := table.Partitions(ctx)
+				if err != nil {
+					return err
+				}
+				more, err := sql.RowIterToRows(ctx, sql.NewTableRowIter(ctx, table, partitions))
+				rows = append(rows, more...)
+				return err
+			})
+			return sql.RowsToRowIter(rows...), err
 		})
 	}
 	return all
@@ -37,7 +47,6 @@ func ofAccounts(list string, rowsOf func(*mysql_db.User) []row) *listing {
 		}
 		own, seesAll := r.account(), r.seesAllAccounts()
 		accounts := r.session.Grants().Reader()
-		defer accounts.Close()
 		accounts.VisitUsers(func(user *mysql_db.User) {
 			if seesAll || own != nil && user.User == own.User && user.Host == own.Host {
 				rows = append(rows, rowsOf(user)...)
@@ -108,7 +117,6 @@ func (r *reader) grantee(name, host string) (*mysql_db.User, error) {
 		return nil, r.deniedDatabase(system.Name)
 	}
 	accounts := r.session.Grants().Reader()
-	defer accounts.Close()
 	if user = account.Find(accounts, name, host); user == nil {
 		return nil, errNoSuchGrant.New("There is no such grant defined for user '%s' on host '%s'", name, host)
 	}
@@ -143,7 +151,6 @@ func (r *reader) grants(user *mysql_db.User) (rows []row) {
 		}
 	}
 	accounts := r.session.Grants().Reader()
-	defer accounts.Close()
 	for _, edge := range accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToHost: user.Host, ToUser: user.User}) {
 		rows = append(rows, row{words("GRANT", edge.FromString("`"), "TO", user.UserHostToString("`"), choose(edge.WithAdminOption, "WITH ADMIN OPTION", ""))})
 	}
@@ -165,7 +172,6 @@ func (r *reader) createUser(user *mysql_db.User) string {
 
 func (r *reader) defaultRoles(user *mysql_db.User) string {
 	accounts := r.session.Grants().Reader()
-	defer accounts.Close()
 	var names []string
 	for _, edge := range account.ActiveRoles(accounts, user, "") {
 		names = append(names, edge.FromString("`"))

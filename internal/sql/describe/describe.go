@@ -20,7 +20,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
@@ -42,7 +41,7 @@ func hostOf(ctx *sql.Context) Host { return ctx.Session.(Session).DescriptionHos
 // Host is what this package needs of a session.
 type Host interface {
 	// Grants returns all accounts.
-	Grants() *mysql_db.MySQLDb
+	Grants() *account.Tables
 	// Actor returns the account whose privileges count, and those privileges.
 	Actor(ctx *sql.Context) (catalog.Account, account.Held)
 	// Confinement returns the database of the trigger or procedure that is running, if one is.
@@ -60,7 +59,7 @@ type Host interface {
 	// OpenPast returns a database as it was, if the session may read that table then, or the whole database if the table is empty.
 	OpenPast(ctx *sql.Context, d *storage.Database, asOf any, table string) (*storage.Database, error)
 	// Databases returns every database, by folded name and with their IDs. The caller must not change it.
-	Databases() map[string]system.Database
+	Databases() []system.Database
 	// Activity asks every node what it is doing. Within one statement, a topic always gets the same answer.
 	Activity(ctx *sql.Context, request activity.Request) (activity.Report, error)
 	// Status returns the status variables that the node keeps, or those of the session.

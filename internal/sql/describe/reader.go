@@ -82,7 +82,6 @@ func (r *reader) knowsOf(database string) bool {
 // account returns the one whose privileges the session has. It is nil if that has been dropped.
 func (r *reader) account() *mysql_db.User {
 	accounts := r.session.Grants().Reader()
-	defer accounts.Close()
 	user, _ := accounts.GetUser(mysql_db.UserPrimaryKey{User: r.actor.User, Host: r.actor.Host})
 	return user
 }

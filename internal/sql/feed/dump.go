@@ -17,7 +17,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/binlog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 const (
@@ -96,7 +95,8 @@ func (s *Service) dump(ctx *sql.Context, p *account.Principal, req Request, clie
 	}
 	tasks, running := errgroup.WithContext(ctx)
 	d := &dump{Request: req, ctx: running, service: s, principal: p, client: client}
-	d.sub = subscription{Database: named[system.Fold(name)], HeldSince: s.heldSince(p, name)}
+	entry, _ := named.Lookup(name)
+	d.sub = subscription{Database: entry, HeldSince: s.heldSince(p, name)}
 	if d.sub.Database.Name == "" {
 		return errFatal.New("Unknown database '%s'", name)
 	} else if err := req.place(d); err != nil {
@@ -139,7 +139,7 @@ func (d *dump) authorize() error {
 		return err
 	}
 	name := d.sub.Database.Name
-	if d.service.Catalog.Named()[system.Fold(name)] != d.sub.Database {
+	if now, _ := d.service.Catalog.Named().Lookup(name); now != d.sub.Database {
 		return errFatal.New("Database '%s' has been dropped, renamed or replaced", name)
 	} else if !d.principal.Privileges().Database(name).Has(sql.PrivilegeType_ReplicationSlave) || d.service.heldSince(d.principal, name) > d.sub.HeldSince {
 		return errFatal.New("This account's privileges on '%s' have been revoked", name)

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
@@ -35,7 +34,7 @@ var errFatal = sqlerr.Code{Number: 1236, State: "HY000"}
 type Service struct {
 	Catalog *tenant.Catalog
 	System  *system.Cache
-	Grants  *mysql_db.MySQLDb
+	Grants  *account.Tables
 	Memory  *workmem.Pool
 	Peers   *rpc.Network // nil outside a cluster
 	// Retention is that of a database which has none of its own.
@@ -64,7 +63,6 @@ func (s *Service) heldSince(p *account.Principal, database string) base.Timestam
 		return account.Never
 	}
 	accounts := s.Grants.Reader()
-	defer accounts.Close()
 	return account.HeldSince(accounts, user, sql.PrivilegeType_ReplicationSlave, database, "")
 }
 
@@ -73,7 +71,7 @@ func (s *Service) open(ctx context.Context, name string) (*storage.Database, err
 	if err != nil {
 		return nil, err
 	}
-	entry, exists := named[system.Fold(name)]
+	entry, exists := named.Lookup(name)
 	if !exists {
 		return nil, sqlerr.UnknownDatabase.New("Unknown database '%.200s'", name)
 	}

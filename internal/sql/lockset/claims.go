@@ -37,7 +37,6 @@ func (n *Node) attainable(user *mysql_db.User) mysql_db.PrivilegeSet {
 		return mysql_db.NewPrivilegeSet()
 	}
 	accounts := n.Grants.Reader()
-	defer accounts.Close()
 	return account.Privileges(accounts, user, parse.Roles{AllBut: true}.String())
 }
 

@@ -16,10 +16,10 @@ import (
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/lockclaim"
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/process"
@@ -37,7 +37,7 @@ import (
 type Node struct {
 	Table     namedlock.Table
 	Catalog   *tenant.Catalog
-	Grants    *mysql_db.MySQLDb
+	Grants    *account.Tables
 	Processes *process.List
 	Peers     *rpc.Network // nil outside a cluster
 

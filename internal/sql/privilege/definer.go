@@ -43,7 +43,6 @@ func (c *Checker) lookUp(name catalog.Account) *holder {
 	}
 	if c.definers[name] == nil {
 		accounts := c.grants.Reader()
-		defer accounts.Close()
 		found := &holder{name, account.Find(accounts, name.User, name.Host), account.NothingHeld()}
 		if found.user != nil {
 			found.privileges = account.HeldBy(accounts, found.user, "")

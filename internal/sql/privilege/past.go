@@ -21,7 +21,6 @@ func (c *Checker) heldSince(who holder, p plan.Privilege, database string) base.
 		return account.Never
 	}
 	accounts := c.grants.Reader()
-	defer accounts.Close()
 	return account.HeldSince(accounts, who.user, p.Type, database, p.Table)
 }
 

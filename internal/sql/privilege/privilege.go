@@ -28,7 +28,7 @@ import (
 
 // Checker checks the privileges of one session. It is for that session's goroutine.
 type Checker struct {
-	grants *mysql_db.MySQLDb
+	grants *account.Tables
 	own    *account.Principal
 	client sql.Client
 	scope  Scope
@@ -51,7 +51,7 @@ type Scope struct {
 }
 
 // NewChecker returns a checker for a client that has logged in.
-func NewChecker(grants *mysql_db.MySQLDb, own *account.Principal, client sql.Client) *Checker {
+func NewChecker(grants *account.Tables, own *account.Principal, client sql.Client) *Checker {
 	return &Checker{grants: grants, own: own, client: client}
 }
 

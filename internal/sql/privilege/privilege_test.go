@@ -12,16 +12,21 @@ import (
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-type fixedAccounts struct{ tables *mysql_db.MySQLDb }
+type fixedAccounts struct{ tables *account.Tables }
 
-func (f fixedAccounts) Grants() *mysql_db.MySQLDb { return f.tables }
+func (f fixedAccounts) Grants() *account.Tables   { return f.tables }
 func (f fixedAccounts) Accounts() system.Accounts { return system.Accounts{Version: 1} }
+
+func (f fixedAccounts) Persist(_ *sql.Context, data []byte) error {
+	f.tables.Load(system.Accounts{Version: 1, Data: data})
+	return nil
+}
 
 // An earlier build did not record the database's name, so its trigger cannot tell a copy from a definer that has been shut out.
 func TestTheProcedureOfAnOlderTriggerDoesNotRunAsRoot(t *testing.T) {
-	tables := mysql_db.CreateEmptyMySQLDb()
-	editor := tables.Editor()
-	tables.AddSuperUser(editor, account.Root, "%", "")
+	stored := mysql_db.CreateEmptyMySQLDb()
+	editor := stored.Editor()
+	stored.AddSuperUser(editor, account.Root, "%", "")
 	for name, table := range map[string]string{"revoked": "", "narrow": "notes", "reader": "secret"} {
 		user := &mysql_db.User{User: name, Host: "%", PrivilegeSet: mysql_db.NewPrivilegeSet()}
 		if table != "" {
@@ -29,6 +34,9 @@ func TestTheProcedureOfAnOlderTriggerDoesNotRunAsRoot(t *testing.T) {
 		}
 		editor.PutUser(user)
 	}
+	tables := account.NewTables()
+	stored.SetPersister(fixedAccounts{tables})
+	stored.Persist(nil, editor)
 	editor.Close()
 	client := sql.Client{User: account.Root, Address: "%"}
 	root := account.NewPrincipal(fixedAccounts{tables}, account.Identity{}, client, false)

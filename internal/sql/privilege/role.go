@@ -16,7 +16,6 @@ func (c *Checker) CheckRoles(choice string) error {
 		return sqlerr.Unsupported.New("SET ROLE is not supported in a trigger or a procedure")
 	}
 	accounts := c.grants.Reader()
-	defer accounts.Close()
 	return account.CheckChoice(accounts, user, choice)
 }
 
@@ -29,7 +28,6 @@ func (c *Checker) CurrentRoles() string {
 	var names []string
 	if who.user != nil {
 		accounts := c.grants.Reader()
-		defer accounts.Close()
 		for _, edge := range account.ActiveRoles(accounts, who.user, choice) {
 			names = append(names, edge.FromString("`"))
 		}

@@ -10,8 +10,6 @@ package readonly
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -37,7 +35,7 @@ func NewGuard(cache *system.Cache, log *slog.Logger, isSuper func() bool) *Guard
 // CheckWritable refuses a write to d by this session.
 func (g *Guard) CheckWritable(d *storage.Database) error {
 	state := g.system.Last()
-	if state.Settings[d.Manager().DB().ID()].ReadOnly {
+	if state.Settings(d.Manager().DB().ID()).ReadOnly {
 		return errReadOnlyDatabase(d.Name())
 	}
 	return g.checkClusterWritable(state)
@@ -68,7 +66,7 @@ func (g *Guard) GuardSystem(ctx context.Context, st *parse.Statement) (context.C
 
 func (g *Guard) allowChange(state *system.State, change system.Change) error {
 	for _, d := range change.Unlink {
-		if state.Settings[d.ID].ReadOnly {
+		if state.Settings(d.ID).ReadOnly {
 			return errReadOnlyDatabase(d.Name)
 		}
 	}
@@ -99,7 +97,7 @@ func (g *Guard) SetCluster(ctx *sql.Context, set *parse.SetReadOnly) error {
 	if !settings.ReadOnly {
 		return nil
 	}
-	return g.system.AwaitCommits(ctx, slices.Collect(maps.Values(g.system.Last().Databases))...)
+	return g.system.AwaitCommits(ctx, g.system.Last().Databases()...)
 }
 
 // assignReadOnly ties the two variables together as MySQL does: super_read_only implies read_only.
@@ -137,10 +135,10 @@ func (g *Guard) SetDatabase(ctx *sql.Context, name string, on bool) error {
 }
 
 func makeReadOnly(state *system.State, id base.DatabaseID, on bool) system.Change {
-	settings := state.Settings[id]
+	settings := state.Settings(id)
 	settings.ReadOnly = on
 	return system.Change{
-		Expect:    map[base.DatabaseID]system.Settings{id: state.Settings[id]},
+		Expect:    map[base.DatabaseID]system.Settings{id: state.Settings(id)},
 		Configure: map[base.DatabaseID]system.Settings{id: settings},
 		Await:     true,
 	}

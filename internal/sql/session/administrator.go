@@ -50,7 +50,6 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output.B
 	a.run.Add(rerun.Irreversible | rerun.TookEffect)
 	own, reader := a.access.Actor(), a.engine.grants.Reader()
 	roles := account.Roles(reader, own.User, own.Host)
-	reader.Close()
 	ast := st.AST
 	if alter, ok := ast.(*sqlparser.DDL); ok && st.AltersOwnAccount() {
 		alter = new(*alter) // other sessions may have the same tree

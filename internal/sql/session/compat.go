@@ -89,10 +89,5 @@ func (h *hotRowPolicy) mayReadProvisionally() bool {
 	case h.vars.Pipeline != variable.PipelineInherit:
 		return h.vars.Pipeline == variable.PipelineOn
 	}
-	for _, settings := range h.engine.system.Last().Settings {
-		if settings.HotRows.Level().Policy().Pipelined {
-			return true
-		}
-	}
-	return h.engine.hotRows.Policy().Pipelined
+	return h.engine.system.Last().AnyPipelined() || h.engine.hotRows.Policy().Pipelined
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -123,7 +122,7 @@ func (h *definitionHost) CreateDatabase(ctx *sql.Context, name string) (err erro
 	if h.access.ConfinedTo() != "" {
 		return ddl.ErrDatabaseInRoutine
 	} else if !req.Created {
-		err = h.engine.catalog.Create(ctx, name, ctx.Session.(tenant.Session).Principal().Privileges())
+		err = h.engine.catalog.Create(ctx, name)
 	}
 	req.Created = err == nil // so the statement can go on where the new database is placed
 	h.run.AddIf(err == nil, rerun.TookEffect)

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
@@ -34,7 +33,7 @@ type descriptionHost struct {
 	parser *planner.Parser
 }
 
-func (h *descriptionHost) Grants() *mysql_db.MySQLDb { return h.engine.grants }
+func (h *descriptionHost) Grants() *account.Tables { return h.engine.grants }
 
 // DatabaseNames implements describe.Host. A database that has been dropped stays listed if the statement has its stand-in.
 func (h *descriptionHost) DatabaseNames(ctx *sql.Context, wanted []string) (names []string, _ error) {
@@ -46,19 +45,19 @@ func (h *descriptionHost) DatabaseNames(ctx *sql.Context, wanted []string) (name
 	}
 	// A transaction that has used no rows has only a stamp of its current database. Starting over would keep that, so this ends it.
 	current := system.Fold(ctx.GetCurrentDatabase())
-	if _, read := h.tx.schemas[current]; read && named[current].Name == "" {
+	if _, read := h.tx.schemas[current]; read && holderOf(named, current).Name == "" {
 		return nil, fmt.Errorf("%w: database '%s' has been dropped or renamed", base.ErrNotCommitted, ctx.GetCurrentDatabase())
 	}
 	for key := range h.run.unopened {
-		if first := h.run.named[key]; first.ID != named[key].ID && first.Name != "" && h.run.standIns[key] == nil {
+		if first := holderOf(h.run.named, key); first.ID != holderOf(named, key).ID && first.Name != "" && h.run.standIns[key] == nil {
 			return nil, h.outdated(first.Name)
 		}
 	}
-	for _, entry := range named {
+	for _, entry := range named.Among(wanted) {
 		names = append(names, entry.Name)
 	}
 	for key, d := range h.run.standIns {
-		if _, ok := named[key]; !ok {
+		if _, ok := named.Lookup(key); !ok {
 			names = append(names, d.Name())
 		}
 	}
@@ -84,7 +83,7 @@ func (h *descriptionHost) checkReads(sought []string) error {
 	named := h.engine.catalog.Named()
 	for _, name := range sought {
 		key := system.Fold(name)
-		if first, ok := h.run.named[key]; ok && isRenamed(named, key, first.ID) {
+		if first := holderOf(h.run.named, key); first.Name != "" && isRenamed(named, key, first.ID) {
 			return h.outdated(name)
 		}
 	}
@@ -98,11 +97,11 @@ func (h *descriptionHost) checkReads(sought []string) error {
 			continue
 		}
 		key, db := system.Fold(t.database.Name()), t.database.Manager().DB()
-		if err := db.Err(); err != nil && t == h.tx.main && named[key].ID == db.ID() {
+		if err := db.Err(); err != nil && t == h.tx.main && holderOf(named, key).ID == db.ID() {
 			continue // it has only moved, and keepStandIn checks its schema
 		} else if err != nil {
 			return err
-		} else if named[key].ID != db.ID() || h.run.standIns[key] != nil { // it is about to close
+		} else if holderOf(named, key).ID != db.ID() || h.run.standIns[key] != nil { // it is about to close
 			return h.outdated(t.database.Name())
 		}
 	}
@@ -110,16 +109,17 @@ func (h *descriptionHost) checkReads(sought []string) error {
 }
 
 // isRenamed reports whether a database has another name than the folded one that it had.
-func isRenamed(named map[string]system.Database, key string, id base.DatabaseID) bool {
-	if named[key].ID == id {
-		return false
+func isRenamed(named *system.State, key string, id base.DatabaseID) bool {
+	entry, ok := named.Named(id)
+	return ok && !system.SameName(entry.Name, key)
+}
+
+// holderOf returns the zero Database if none has the name, or if the state is nil.
+func holderOf(state *system.State, name string) (d system.Database) {
+	if state != nil {
+		d, _ = state.Lookup(name)
 	}
-	for _, entry := range named {
-		if entry.ID == id {
-			return true
-		}
-	}
-	return false
+	return d
 }
 
 // outdated returns an error at which the statement starts over, if it can.
@@ -138,8 +138,8 @@ func (h *descriptionHost) OpenPast(ctx *sql.Context, d *storage.Database, asOf a
 }
 
 // Databases implements describe.Host.
-func (h *descriptionHost) Databases() map[string]system.Database {
-	return h.engine.system.Last().Databases
+func (h *descriptionHost) Databases() []system.Database {
+	return h.engine.system.Last().Databases()
 }
 
 func (h *descriptionHost) Actor(ctx *sql.Context) (catalog.Account, account.Held) {

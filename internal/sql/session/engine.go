@@ -26,9 +26,9 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/feed"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/lockset"
@@ -92,7 +92,7 @@ type Engine struct {
 	log           *slog.Logger
 	system        *system.Cache
 	catalog       *tenant.Catalog
-	grants        *mysql_db.MySQLDb
+	grants        *account.Tables
 	globals       *variable.Globals
 	plans         *planner.Cache
 	commands      map[string]Command
@@ -166,7 +166,7 @@ func NewEngine(cfg Config) *Engine {
 	maps.Copy(e.commands, cfg.Commands)
 	e.spill = cfg.Spill
 	e.SetOperatorBytes(cfg.WorkBytes / operatorsInWorkBytes)
-	e.grants = mysql_db.CreateEmptyMySQLDb()
+	e.grants = account.NewTables()
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())
 	e.plans = planner.NewCache(e.catalog, cacheBytes(cfg.WorkBytes))
 	e.locks.Catalog, e.locks.Grants, e.locks.Processes, e.locks.Peers = e.catalog, e.grants, e.processes, cfg.Cluster.Peers
@@ -191,7 +191,7 @@ func (e *Engine) Open(ctx *sql.Context, name string) (*storage.Database, error) 
 }
 
 // Grants returns the accounts as of the last Sync.
-func (e *Engine) Grants() *mysql_db.MySQLDb { return e.grants }
+func (e *Engine) Grants() *account.Tables { return e.grants }
 
 // Accounts returns what Grants was loaded from, or something earlier.
 func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }

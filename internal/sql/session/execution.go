@@ -34,7 +34,7 @@ type execution struct {
 
 	standIns map[string]*storage.Database // by folded name
 	listed   map[*storage.Database]bool   // those on this node that it has read for information_schema
-	named    map[string]system.Database   // by folded name, when it first listed databases
+	named    *system.State                // when it first listed databases
 	unopened map[string]bool              // the folded names of those that it has listed without opening them
 	activity map[activity.Topic]activity.Report
 }

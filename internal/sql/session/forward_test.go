@@ -28,11 +28,11 @@ type unreliable struct {
 	cut atomic.Bool
 }
 
-func (u *unreliable) Read(ctx context.Context, since system.Version) (*system.State, error) {
+func (u *unreliable) Read(ctx context.Context, at system.Position) (*system.Delta, error) {
 	if u.cut.Load() {
 		return nil, base.ErrNotCommitted
 	}
-	return u.Store.Read(ctx, since)
+	return u.Store.Read(ctx, at)
 }
 
 // forwardedSession returns a session whose databases another node owns, its own node's

@@ -54,7 +54,7 @@ func newListed(t *testing.T) listed {
 	t.Cleanup(engine.Close)
 	l.Session = rootSession(t, engine)
 	cache.CatchUp(t.Context())
-	l.ids = cache.Last().Databases
+	l.ids = cache.Last().WithSystem()
 	l.hear = func() { runnerOn(t, rootSession(t, engine))("show databases") }
 	l.drop = func(name string) {
 		if _, err := dropper.Query("drop database " + name); err != nil {

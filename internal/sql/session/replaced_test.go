@@ -50,11 +50,11 @@ func newTwoOwners(t *testing.T, sendsBack func()) twoOwners {
 	runnerOn(t, rootSession(t, alone))("create database d", "create table d.t (v int)", "insert into d.t values (1)",
 		"create database e", "create table e.t (v int)", "insert into e.t values (2)")
 	store := system.Local{Opener: host}
-	state, err := store.Read(t.Context(), 0)
+	state, err := new(system.Follower).Advance(t.Context(), store.Read)
 	if err != nil {
 		t.Fatal(err)
 	}
-	old, next := state.Databases["d"], state.Databases["e"]
+	old, next := state.WithSystem()["d"], state.WithSystem()["e"]
 
 	peers := map[string]*rpc.Network{"old owner": rpctest.Listen(t), "new owner": rpctest.Listen(t), "neither": rpctest.Listen(t)}
 	engines, names := map[string]*session.Engine{}, map[string]*system.Cache{}
@@ -204,7 +204,7 @@ func TestATransactionWhoseDatabaseLosesItsNameCanBeRetried(t *testing.T) {
 			names := system.NewCache(system.Local{Opener: host}, clock.System{})
 			t.Cleanup(names.Close)
 			names.CatchUp(t.Context())
-			old, next := names.Last().Databases["d"], names.Last().Databases["e"]
+			old, next := names.Last().WithSystem()["d"], names.Last().WithSystem()["e"]
 
 			here, far := rpctest.Listen(t), rpctest.Listen(t)
 			start := func(network *rpc.Network) *session.Engine {

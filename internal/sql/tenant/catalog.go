@@ -33,9 +33,6 @@ import (
 // can leave by dropping and creating its database. A test suite that does so stays far below it.
 const maxDroppedOfAName = 10_000
 
-// maxDatabases bounds the databases, live or dropped, that accounts can make under names of their own choosing.
-const maxDatabases = 100_000
-
 // Host opens databases on this node.
 type Host interface {
 	// Create makes an empty database in the store.
@@ -44,6 +41,8 @@ type Host interface {
 	Open(context.Context, base.DatabaseID) (*txn.Manager, error)
 	// Release closes a database that is no longer wanted.
 	Release(base.DatabaseID)
+	// Held lists the databases that are open, opening or closing.
+	Held() []base.DatabaseID
 }
 
 // Session is what the catalog needs of the session in a sql.Context.
@@ -55,7 +54,7 @@ type Session interface {
 type Catalog struct {
 	host   Host
 	system *system.Cache
-	grants *mysql_db.MySQLDb
+	grants *account.Tables
 
 	state atomic.Pointer[system.State] // what grants holds; stored under mu
 	open  sync.Map                     // system.Database to *storage.Database; changed under mu
@@ -68,10 +67,8 @@ type Catalog struct {
 
 // NewCatalog returns a catalog that keeps grants equal to the stored accounts.
 // Until the first Sync it knows no database and lets nobody in.
-func NewCatalog(host Host, cache *system.Cache, grants *mysql_db.MySQLDb) *Catalog {
-	grants.SetEnabled(true)
-	grants.SetPersister(&mysql_db.NoopPersister{})
-	cache.ReadGrantsWith(account.GrantedDatabases)
+func NewCatalog(host Host, cache *system.Cache, grants *account.Tables) *Catalog {
+	cache.ReadGrantsWith(account.GrantedOtherwise)
 	c := &Catalog{host: host, system: cache, grants: grants}
 	c.closed, c.close = context.WithCancel(context.Background())
 	c.state.Store(&system.State{})
@@ -91,14 +88,14 @@ func (c *Catalog) Sync(ctx context.Context) error {
 		return nil
 	}
 	if state.Accounts.Version != old.Accounts.Version {
-		if err := account.Load(c.grants, state.Accounts, c.system.Now()); err != nil {
-			return err
-		}
+		c.grants.Load(state.Accounts)
 	}
 	c.state.Store(state)
-	for name, was := range old.Databases {
-		if state.Databases[name] != was {
-			c.host.Release(was.ID)
+	for _, id := range c.host.Held() {
+		if was, named := old.Named(id); named {
+			if now, _ := state.Lookup(was.Name); now != was {
+				c.host.Release(id)
+			}
 		}
 	}
 	return nil
@@ -112,7 +109,7 @@ func (c *Catalog) Accounts() system.Accounts { return c.state.Load().Accounts }
 
 // WasCalled reports whether a database, or one that it is a copy of, is known to have or to have had a name.
 func (c *Catalog) WasCalled(d *storage.Database, name string) bool {
-	state, db := c.state.Load(), d.Manager().DB()
+	state, db := c.state.Load(), d.Manager().Source()
 	return slices.ContainsFunc(append(db.Ancestors(), db.ID()), func(id base.DatabaseID) bool { return state.WasCalled(id, name) })
 }
 
@@ -142,17 +139,15 @@ func (c *Catalog) Clean(ctx context.Context, id base.DatabaseID) error {
 	if err := c.Sync(ctx); err != nil {
 		return err
 	}
-	for _, entry := range c.state.Load().Databases {
-		if entry.ID != id {
-			continue
-		}
-		d, err := c.OpenEntry(ctx, entry)
-		if err != nil {
-			return err
-		}
-		return d.Clean()
+	entry, named := c.state.Load().Named(id)
+	if !named {
+		return nil
 	}
-	return nil
+	d, err := c.OpenEntry(ctx, entry)
+	if err != nil {
+		return err
+	}
+	return d.Clean()
 }
 
 // OpenSystem returns the system database, or a *base.Elsewhere.
@@ -202,7 +197,7 @@ func (c *Catalog) Confirm(ctx context.Context, d *storage.Database) error {
 	if err := c.Sync(ctx); err != nil {
 		return fmt.Errorf("%w: %v", base.ErrNotCommitted, err)
 	}
-	if entry, ok := c.state.Load().Lookup(d.Name()); !ok || entry.ID != d.Manager().DB().ID() {
+	if entry, ok := c.state.Load().Lookup(d.Name()); !ok || entry.ID != d.Manager().Source().ID() {
 		return fmt.Errorf("%w: database '%s' has been dropped, renamed or replaced", base.ErrNotCommitted, d.Name())
 	}
 	return nil
@@ -235,7 +230,7 @@ func (c *Catalog) adopt(entry system.Database, manager *txn.Manager) (*storage.D
 	}
 	d := storage.NewDatabase(entry.Name, manager, func(ctx context.Context) (bool, error) {
 		state, err := c.system.Get(ctx)
-		return err == nil && (state.Cluster.ReadOnly || state.Settings[entry.ID].ReadOnly), err
+		return err == nil && (state.Cluster.ReadOnly || state.Settings(entry.ID).ReadOnly), err
 	})
 	c.open.Store(entry, d)
 	c.watchers.Go(func() {
@@ -256,13 +251,13 @@ func (c *Catalog) HasDatabase(ctx *sql.Context, name string) bool {
 	return err == nil
 }
 
-// Named returns the databases of the last Sync, by folded name. The caller must not change the map.
-func (c *Catalog) Named() map[string]system.Database { return c.state.Load().Databases }
+// Named returns the state of the last Sync.
+func (c *Catalog) Named() *system.State { return c.state.Load() }
 
-// Names is like Named, and lists databases whoever may see them. The list has all that were created before the call or,
+// Names is like Named, and has databases whoever may see them. It has all that were created before the call or,
 // if wanted is not nil, all of those that it names. This node hears of a lost name before anybody is told of
 // the loss, but may not have heard of a new one. So it asks, unless it knows every name that is wanted.
-func (c *Catalog) Names(ctx context.Context, wanted []string) (map[string]system.Database, error) {
+func (c *Catalog) Names(ctx context.Context, wanted []string) (*system.State, error) {
 	unknown := func(name string) bool {
 		_, known := c.state.Load().Lookup(name)
 		return !known && !system.SameName(name, system.Name) && !system.SameName(name, sql.InformationSchemaDatabaseName)
@@ -280,8 +275,7 @@ func (c *Catalog) Names(ctx context.Context, wanted []string) (map[string]system
 
 // Create makes an empty database. Its objects exist before its name does, so a
 // crash in between leaves only one small manifest that nothing points to.
-// The privileges are the creator's, and decide only which limits apply.
-func (c *Catalog) Create(ctx context.Context, name string, privileges mysql_db.PrivilegeSet) error {
+func (c *Catalog) Create(ctx context.Context, name string) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
@@ -297,24 +291,11 @@ func (c *Catalog) Create(ctx context.Context, name string, privileges mysql_db.P
 		} else if state.Taken(name) {
 			return system.Change{}, sql.ErrDatabaseExists.New(name)
 		}
-		if err := checkRoom(state, name, privileges); err != nil {
-			return system.Change{}, err
+		if len(state.DroppedAs(name)) >= maxDroppedOfAName {
+			return system.Change{}, sqlerr.OutOfResources.New("%d dropped databases called '%s' can still be restored. Use another name, or wait until their retention ends", maxDroppedOfAName, name)
 		}
 		return system.Change{Link: []system.Database{entry}}, create()
 	})
-}
-
-// checkRoom refuses a database that would make the state, which every node keeps in memory, too large. A grant on
-// the name itself is exempt from the limit on all databases, so that nobody can use up a tenant's room. Such grants
-// have no wildcards, and so an account with only those is bounded by the limit on each name.
-func checkRoom(state *system.State, name string, privileges mysql_db.PrivilegeSet) error {
-	if len(state.DroppedAs(name)) >= maxDroppedOfAName {
-		return sqlerr.OutOfResources.New("%d dropped databases called '%s' can still be restored. Use another name, or wait until their retention ends", maxDroppedOfAName, name)
-	}
-	if len(state.Databases)+len(state.Tombstones) >= maxDatabases && !privileges.Database(name).Has(sql.PrivilegeType_Create) {
-		return sqlerr.OutOfResources.New("There are %d databases, counting dropped ones that are still kept. Have CREATE granted on '%s' itself, or wait until their retention ends", maxDatabases, name)
-	}
-	return nil
 }
 
 // Drop frees a database's name, and leaves a tombstone. No object is deleted.

@@ -4,11 +4,10 @@ import (
 	"context"
 	"testing"
 
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
-
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
@@ -21,13 +20,14 @@ func (h systemHost) Open(context.Context, base.DatabaseID) (*txn.Manager, error)
 	return h.manager, nil
 }
 func (systemHost) Create(context.Context, base.DatabaseID) error { return nil }
+func (systemHost) Held() []base.DatabaseID                       { return nil }
 func (systemHost) Release(base.DatabaseID)                       {}
 
 func TestOneNameLeavesABoundedNumberOfTombstones(t *testing.T) {
 	host := systemHost{txn.NewManager(dbtest.Open(t))}
 	cache := system.NewCache(system.Local{Opener: host}, clock.Runtime())
 	defer cache.Close()
-	c := NewCatalog(host, cache, mysql_db.CreateEmptyMySQLDb())
+	c := NewCatalog(host, cache, account.NewTables())
 	var drops system.Change
 	for range maxDroppedOfAName {
 		drops.Bury = append(drops.Bury, system.Tombstone{Database: system.Database{Name: "shop", ID: base.NewDatabaseID()}})
@@ -35,10 +35,10 @@ func TestOneNameLeavesABoundedNumberOfTombstones(t *testing.T) {
 	if err := cache.Apply(t.Context(), drops); err != nil {
 		t.Fatal(err)
 	}
-	if err := c.Create(t.Context(), "Shop", mysql_db.NewPrivilegeSet()); !sqlerr.OutOfResources.Is(err) {
+	if err := c.Create(t.Context(), "Shop"); !sqlerr.OutOfResources.Is(err) {
 		t.Errorf("one more of that name gave %v", err)
 	}
-	if err := c.Create(t.Context(), "other", mysql_db.NewPrivilegeSet()); err != nil {
+	if err := c.Create(t.Context(), "other"); err != nil {
 		t.Error(err)
 	}
 }

@@ -27,9 +27,12 @@ func (c *Catalog) Select(ctx *sql.Context, name string) error {
 func (c *Catalog) Spellings(ctx context.Context, reach func(context.Context, system.Database) (*storage.Database, error)) func(database, table string) ([]string, error) {
 	return func(database, table string) ([]string, error) {
 		named, err := c.Names(ctx, []string{database})
-		entry, exists := named[system.Fold(database)]
-		if !exists {
+		if err != nil {
 			return nil, err
+		}
+		entry, exists := named.Lookup(database)
+		if !exists {
+			return nil, nil
 		}
 		d, err := reach(ctx, entry)
 		if err != nil {

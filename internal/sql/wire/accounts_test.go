@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
@@ -46,7 +47,11 @@ func TestWhatIsStoredInAccountsIsBounded(t *testing.T) {
 	tenant.expect("error 50005", "grant select on d.c to u0")
 	tenant.must("grant insert on d.a to u0", "revoke select on d.b from u0", "grant select on d.c to u0")
 	root.must("grant select on e.a to u0")
-	if size := len(r.engine.Accounts().Data); size >= len(huge) {
+	size := 0
+	for key, value := range r.engine.Accounts().Scan(kv.Span{}) {
+		size += len(key) + len(value)
+	}
+	if size == 0 || size >= len(huge) {
 		t.Errorf("the accounts take %d bytes", size)
 	}
 

@@ -71,7 +71,7 @@ func (c *client) authenticate(who claim, unsynced error) error {
 type proof struct {
 	client *client
 	claim  // with the latest scramble
-	grants *mysql_db.MySQLDb
+	grants *account.Tables
 	login  account.Login // without a password
 	proven *mysql_db.User
 }

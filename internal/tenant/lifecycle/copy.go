@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -106,7 +105,7 @@ func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as
 
 	made := Copy{Database: system.Database{Name: as, ID: base.NewDatabaseID()}}
 	unfinished := system.Tombstone{Database: made.Database, Dropped: s.now(), Stage: system.Unfinished}
-	settings := state.Settings[from.ID]
+	settings := state.Settings(from.ID)
 	settings.ReadOnly = false // a copy is made to be written
 	err = s.System.Apply(ctx, system.Change{
 		Bury: []system.Tombstone{unfinished}, Configure: map[base.DatabaseID]system.Settings{made.ID: settings},
@@ -147,7 +146,7 @@ func (s *Manager) checkNotExpired(ctx context.Context, id base.DatabaseID, name 
 // finish gives a copy its name, which is when anybody can first see it.
 func (s *Manager) finish(ctx context.Context, unfinished system.Tombstone) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
-		if !slices.Contains(state.Tombstones, unfinished) {
+		if t, _ := state.Tombstone(unfinished.ID); t != unfinished {
 			return system.Change{}, fmt.Errorf("the copy was given up for lost after %v", unfinishedLimit)
 		}
 		return system.Change{Exhume: []system.Tombstone{unfinished}, Link: []system.Database{unfinished.Database}},
@@ -164,7 +163,9 @@ func (s *Manager) abandon(ctx context.Context, t system.Tombstone) {
 	t.Dropped, t.Stage = s.now(), system.Expired
 	err := s.System.Update(ctx, func(state *system.State) (change system.Change, _ error) {
 		if _, finished := state.WithID(t.ID.String()); !finished {
-			change.Exhume = slices.DeleteFunc(slices.Clone(state.Tombstones), func(o system.Tombstone) bool { return o.ID != t.ID })
+			if old, buried := state.Tombstone(t.ID); buried {
+				change.Exhume = []system.Tombstone{old}
+			}
 			change.Bury = []system.Tombstone{t}
 		}
 		return change, nil

@@ -27,7 +27,7 @@ func TestDroppedDatabasesAreNotAllOpenedAtOnce(t *testing.T) {
 		if most > limit {
 			r.t.Errorf("%d databases were open at once", most)
 		}
-		if left := len(r.state().Tombstones); left > 0 {
+		if left := len(r.state().Tombstones()); left > 0 {
 			r.t.Errorf("%d databases have not been removed", left)
 		}
 	})
@@ -79,7 +79,7 @@ func TestAnExpiredDatabaseWithACopyDoesNotStayOpen(t *testing.T) {
 		if open > looks/4 {
 			r.t.Errorf("it was open at %d of %d looks", open, looks)
 		}
-		if left := r.state().Tombstones; len(left) != 1 || left[0].Stage != system.Expired {
+		if left := r.state().Tombstones(); len(left) != 1 || left[0].Stage != system.Expired {
 			r.t.Errorf("the tombstones are %v", left)
 		}
 	})
@@ -99,7 +99,7 @@ func TestAnExpiredDatabaseWithACopyIsLeftInPeace(t *testing.T) {
 		}
 		r.drop("copy")
 		time.Sleep(4 * retention)
-		if left := r.state().Tombstones; len(left) > 0 {
+		if left := r.state().Tombstones(); len(left) > 0 {
 			r.t.Errorf("the tombstones are %v", left)
 		}
 	})

@@ -46,8 +46,8 @@ func (s interruptible) Apply(ctx context.Context, change system.Change) error {
 	return s.Local.Apply(ctx, change)
 }
 
-func (s interruptible) Read(ctx context.Context, since system.Version) (*system.State, error) {
-	state, err := s.Local.Read(ctx, since)
+func (s interruptible) Read(ctx context.Context, at system.Position) (*system.Delta, error) {
+	state, err := s.Local.Read(ctx, at)
 	if act := s.rig.afterRead.Swap(nil); act != nil {
 		(*act)()
 	}

@@ -136,8 +136,8 @@ func TestInterruptedCopyIsNeverSeenAndLeavesNothing(t *testing.T) {
 			}
 		}
 		time.Sleep(3 * retention)
-		if state := r.state(); failed < 5 || len(state.Tombstones) > 0 || len(source.Manifest().Pins) > 0 {
-			r.t.Errorf("after %d failures, there are %+v and %+v", failed, state.Tombstones, source.Manifest().Pins)
+		if state := r.state(); failed < 5 || len(state.Tombstones()) > 0 || len(source.Manifest().Pins) > 0 {
+			r.t.Errorf("after %d failures, there are %+v and %+v", failed, state.Tombstones(), source.Manifest().Pins)
 		}
 	})
 }
@@ -168,8 +168,8 @@ func TestNamedDatabaseSurvivesAStrayTombstone(t *testing.T) {
 		r.must(r.System.Apply(r.ctx, system.Change{Bury: []system.Tombstone{{Database: d, Stage: system.Unfinished}}}))
 		time.Sleep(2 * retention)
 		r.says("shop", "here")
-		if r.state().Tombstones[0].Stage != system.Unfinished {
-			r.t.Errorf("it is now %+v", r.state().Tombstones)
+		if r.state().Tombstones()[0].Stage != system.Unfinished {
+			r.t.Errorf("it is now %+v", r.state().Tombstones())
 		}
 	})
 }
@@ -301,8 +301,8 @@ func TestRetentionAndPaceSetTogetherBothStand(t *testing.T) {
 			both.Go(func() { r.refused(r.SetRetention(r.ctx, "shop", want.Retention), nil) })
 			both.Go(func() { r.refused(r.SetPace(r.ctx, "shop", want.Pace), nil) })
 			both.Wait()
-			if r.state().Settings[id] != want {
-				r.t.Errorf("got %+v, want %+v", r.state().Settings[id], want)
+			if r.state().Settings(id) != want {
+				r.t.Errorf("got %+v, want %+v", r.state().Settings(id), want)
 			}
 		}
 	})

@@ -30,11 +30,11 @@ func (s *Manager) Windows(ctx context.Context, name string) ([]Window, error) {
 		return nil, err
 	}
 	var windows []Window
-	for _, d := range state.Databases {
+	for _, d := range state.Databases() {
 		windows = append(windows, Window{Database: d, Latest: s.now()})
 	}
 	dropEnds := make(map[base.DatabaseID]base.Timestamp)
-	for _, t := range state.Tombstones {
+	for _, t := range state.Tombstones() {
 		if t.Stage == system.Dropped {
 			windows = append(windows, Window{Database: t.Database, Dropped: true, Latest: t.Dropped})
 			dropEnds[t.ID] = min(t.Until, s.now())

@@ -107,11 +107,11 @@ func (s *Manager) Rename(ctx context.Context, from, id, to string, replace bool)
 // inheritRetention gives a database the retention of the one that it replaces, unless it has one of its own.
 // It inherits a shorter one only if it has just been imported, and so has no history to lose.
 func (s *Manager) inheritRetention(state *system.State, old, heir base.DatabaseID, imported bool) (expect, configure map[base.DatabaseID]system.Settings) {
-	settings := state.Settings[heir]
+	settings := state.Settings(heir)
 	if imported || state.Retention(old, s.Retention) > state.Retention(heir, s.Retention) {
-		settings.Retention = cmp.Or(settings.Retention, state.Settings[old].Retention)
+		settings.Retention = cmp.Or(settings.Retention, state.Settings(old).Retention)
 	}
-	return map[base.DatabaseID]system.Settings{old: state.Settings[old], heir: state.Settings[heir]}, map[base.DatabaseID]system.Settings{heir: settings}
+	return map[base.DatabaseID]system.Settings{old: state.Settings(old), heir: state.Settings(heir)}, map[base.DatabaseID]system.Settings{heir: settings}
 }
 
 // collectSystem collects the system database, and forgets who had a name once no
@@ -120,12 +120,12 @@ func (s *Manager) collectSystem(ctx context.Context, w *target, p gc.Policy) (gc
 	r, err := s.collect(ctx, w, p)
 	state := s.System.Last()
 	longest := state.ClusterRetention(s.Retention)
-	for _, settings := range state.Settings {
+	for _, settings := range state.AllSettings() {
 		longest = max(longest, settings.Retention)
 	}
 	outlived := func(now base.Timestamp) []system.Former {
 		horizon := base.TimestampOf(now.Time().Add(-longest - 2*clock.MaxUnexplained))
-		return slices.DeleteFunc(slices.Clone(state.Formers), func(f system.Former) bool { return max(f.Until, f.Succeeded) >= horizon })
+		return slices.DeleteFunc(state.Formers(), func(f system.Former) bool { return max(f.Until, f.Succeeded) >= horizon })
 	}
 	if err != nil || len(outlived(s.now())) == 0 {
 		return r, err

@@ -151,8 +151,8 @@ func TestFormerNamesAreForgottenWithTheLongestRetention(t *testing.T) {
 		time.Sleep(retention * 3 / 2)
 		r.said("shop", then, "old")
 		time.Sleep(retention)
-		if len(r.state().Formers) > 0 {
-			r.t.Errorf("left: %+v", r.state().Formers)
+		if len(r.state().Formers()) > 0 {
+			r.t.Errorf("left: %+v", r.state().Formers())
 		}
 	})
 }
@@ -169,7 +169,7 @@ func TestANameIsRefusedForATimeWhoseHoldersHaveBeenForgotten(t *testing.T) {
 		time.Sleep(time.Minute)
 		r.must(r.Rename(r.ctx, "shop", "", "old", false))
 		r.must(r.Rename(r.ctx, "next", "", "shop", false))
-		for len(r.state().Formers) > 0 {
+		for len(r.state().Formers()) > 0 {
 			time.Sleep(retention / 100)
 		}
 		r.must(r.SetRetention(r.ctx, "shop", 3*retention))

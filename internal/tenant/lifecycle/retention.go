@@ -19,7 +19,7 @@ func (s *Manager) SetClusterRetention(ctx context.Context, retention time.Durati
 	defer s.gcScheduler.wake()
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		change := retaining(state, retention)
-		for _, t := range state.Tombstones {
+		for _, t := range state.Tombstones() {
 			if t.Stage == system.Dropped {
 				touch(&change, t)
 			}

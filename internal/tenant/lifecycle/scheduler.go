@@ -107,7 +107,7 @@ func (s *Manager) runScheduler(ctx context.Context) {
 			continue
 		}
 		every = roundEvery(state.ClusterRetention(s.Retention))
-		for id := range state.Settings {
+		for id := range state.AllSettings() {
 			every = min(every, roundEvery(state.Retention(id, s.Retention)))
 		}
 		s.startRounds(ctx, state, known)
@@ -145,12 +145,12 @@ func (s *Manager) startRounds(ctx context.Context, state *system.State, known ba
 	if s.Placed == nil || s.Placed(base.SystemDatabase) {
 		s.startLogPass(ctx, state.ClusterRetention(s.Retention))
 	}
-	named := make(map[base.DatabaseID]bool, len(state.Databases))
-	for _, d := range state.Databases {
+	named := make(map[base.DatabaseID]bool, 0)
+	for _, d := range state.Databases() {
 		named[d.ID] = true
 		startRound(d.ID, s.collectNamed)
 	}
-	for _, t := range state.Tombstones {
+	for _, t := range state.Tombstones() {
 		if named[t.ID] {
 			continue // a request that was sent twice has left a tombstone for a copy that has since got its name
 		}
@@ -330,10 +330,10 @@ func (s *Manager) gone(ctx context.Context, pinning []base.DatabaseID) ([]base.D
 		return nil, err
 	}
 	exists := make(map[base.DatabaseID]bool)
-	for _, d := range state.Databases {
+	for _, d := range state.Databases() {
 		exists[d.ID] = true
 	}
-	for _, t := range state.Tombstones {
+	for _, t := range state.Tombstones() {
 		exists[t.ID] = t.Stage != system.Erased
 	}
 	return slices.DeleteFunc(pinning, func(id base.DatabaseID) bool { return exists[id] }), nil

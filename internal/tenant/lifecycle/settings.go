@@ -63,10 +63,10 @@ func (s *Manager) SetHotRows(ctx context.Context, name string, level hotrows.Lev
 func (s *Manager) configure(ctx context.Context, name string, edit func(*system.Settings)) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		d, err := find(state, name, present)
-		settings := state.Settings[d.ID]
+		settings := state.Settings(d.ID)
 		edit(&settings)
 		change := system.Change{
-			Expect:    map[base.DatabaseID]system.Settings{d.ID: state.Settings[d.ID]},
+			Expect:    map[base.DatabaseID]system.Settings{d.ID: state.Settings(d.ID)},
 			Configure: map[base.DatabaseID]system.Settings{d.ID: settings},
 		}
 		for _, t := range state.DroppedAs(d.ID.String()) {

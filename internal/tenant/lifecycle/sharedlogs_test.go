@@ -58,13 +58,13 @@ func TestErasureWaitsForTheSharedLogThatHeldTheDatabase(t *testing.T) {
 		r.must(r.System.Apply(r.ctx, system.Change{Link: []system.Database{secret}}))
 		r.drop("secret")
 		time.Sleep(3 * retention)
-		if tombstones := r.state().Tombstones; len(tombstones) != 1 || tombstones[0].Stage != system.Expired || !hasSegments() {
+		if tombstones := r.state().Tombstones(); len(tombstones) != 1 || tombstones[0].Stage != system.Expired || !hasSegments() {
 			t.Fatalf("with its commit still in a log, the database is %+v", tombstones)
 		}
 
 		r.must(r.System.Apply(r.ctx, system.Change{Link: []system.Database{neighbour}}))
 		time.Sleep(2 * retention)
-		if tombstones := r.state().Tombstones; len(tombstones) > 0 || hasSegments() || r.Failures() > 0 {
+		if tombstones := r.state().Tombstones(); len(tombstones) > 0 || hasSegments() || r.Failures() > 0 {
 			t.Errorf("after %d failures the tombstones are %+v; the log has segments or is indexed: %v", r.Failures(), tombstones, hasSegments())
 		}
 		r.says("neighbour", "neighbour")

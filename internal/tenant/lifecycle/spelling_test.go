@@ -2,8 +2,6 @@ package lifecycle_test
 
 import (
 	"errors"
-	"iter"
-	"slices"
 	"testing"
 	"time"
 
@@ -40,9 +38,16 @@ func TestNoDatabaseIsCopiedOrReplacedUnderAnotherSpelling(t *testing.T) {
 	})
 }
 
+func otherSpelling(name, granted string) string {
+	if system.CheckSpelling(name, granted) == nil {
+		return ""
+	}
+	return granted
+}
+
 func TestNoDatabaseGetsANameThatIsGrantedInAnotherSpelling(t *testing.T) {
 	run(t, func(r *rig) {
-		r.System.ReadGrantsWith(func(system.Accounts) iter.Seq[string] { return slices.Values([]string{"Acme"}) })
+		r.System.ReadGrantsWith(func(_ system.Accounts, name string) string { return otherSpelling(name, "Acme") })
 		r.create("shop")
 		r.create("gone")
 		r.drop("gone")
@@ -56,17 +61,17 @@ func TestNoDatabaseGetsANameThatIsGrantedInAnotherSpelling(t *testing.T) {
 // Each change has been checked against a state that the other then changes.
 func TestAGrantAndADatabaseThatRaceDoNotGetTwoSpellings(t *testing.T) {
 	run(t, func(r *rig) {
-		r.must(r.System.Apply(r.ctx, system.Change{Accounts: &system.Accounts{Version: 1}}))
+		r.must(r.System.Apply(r.ctx, system.Change{Accounts: &system.Accounts{Version: 1, Data: []byte("other")}}))
 		r.create("Acme")
 		r.refused(r.System.Apply(r.ctx, system.Change{Accounts: &system.Accounts{Version: 2}, Granted: "acme"}), system.ErrStale)
 
 		granted := false
-		r.System.ReadGrantsWith(func(accounts system.Accounts) iter.Seq[string] {
+		r.System.ReadGrantsWith(func(accounts system.Accounts, name string) string {
 			if !granted {
 				granted = true
 				r.must(r.System.Apply(r.ctx, system.Change{Accounts: &system.Accounts{Version: 2, Data: []byte("Shop")}, Granted: "Shop"}))
 			}
-			return slices.Values([]string{string(accounts.Data)})
+			return otherSpelling(name, string(accounts.Data))
 		})
 		r.misspelled(r.Rename(r.ctx, "Acme", "", "shop", false))
 	})

@@ -23,8 +23,8 @@ func NewAlone(opener Opener, clock clock.Clock, self Reader) Alone {
 }
 
 // Read implements Store.
-func (a Alone) Read(ctx context.Context, since Version) (*State, error) {
-	return a.Invalidator.Read(ctx, a.self, since)
+func (a Alone) Read(ctx context.Context, at Position) (*Delta, error) {
+	return a.Invalidator.Read(ctx, a.self, at)
 }
 
 // Barrier implements Store.

@@ -24,16 +24,17 @@ const refreshAge = MaxAge / 3
 
 // Cache is a node's copy of the system database.
 type Cache struct {
-	store   Store
-	clock   clock.Clock
-	current atomic.Pointer[reading]
-	turn    chan struct{} // holds a token while a Read is under way
-	reads   atomic.Uint64 // how many Reads have begun
-	retired atomic.Uint64 // how many of those CatchUp has found too early to use
-	gate    *version.Gate // raised to the cluster version of each reading
-	shutOut atomic.Bool   // see ShutOut
-	pinner  atomic.Pointer[Pinner]
-	granted atomic.Pointer[Granted]
+	store    Store
+	clock    clock.Clock
+	current  atomic.Pointer[reading]
+	turn     chan struct{} // holds a token while a Read is under way
+	follower Follower      // belongs to whoever has the turn
+	reads    atomic.Uint64 // how many Reads have begun
+	retired  atomic.Uint64 // how many of those CatchUp has found too early to use
+	gate     *version.Gate // raised to the cluster version of each reading
+	shutOut  atomic.Bool   // see ShutOut
+	pinner   atomic.Pointer[Pinner]
+	granted  atomic.Pointer[Granted]
 
 	closed     context.Context
 	close      context.CancelFunc
@@ -123,14 +124,16 @@ func (c *Cache) readInTurn(ctx context.Context) (*State, error) {
 		if last.number > max(begun, c.retired.Load()) {
 			return last.state, nil
 		}
-		next := &reading{state: last.state, leaps: clock.Leaps(c.clock), asked: c.clock.Now(), number: c.reads.Add(1)}
-		state, err := c.store.Read(ctx, last.state.Version)
+		next := &reading{leaps: clock.Leaps(c.clock), asked: c.clock.Now(), number: c.reads.Add(1)}
+		state, err := c.follower.Advance(ctx, c.store.Read)
 		c.shutOut.Store(errors.Is(err, version.ErrIncompatible))
 		if err != nil {
 			return nil, err
 		}
-		if state != nil {
-			next.state = state
+		if state.Accounts.Received == 0 {
+			state.Accounts.Received = base.TimestampOf(c.clock.Wall())
+		}
+		if next.state = state; state.Version > 0 {
 			c.gate.Raise(state.ClusterVersion())
 		}
 		c.current.Store(next)
@@ -153,9 +156,7 @@ func (c *Cache) Update(ctx context.Context, decide func(*State) (Change, error))
 		if err != nil {
 			return err
 		}
-		if len(change.Link) > 0 {
-			change.AccountsSeen = state.Accounts.Version
-		}
+		c.keepSpellings(state, &change)
 		change.NamedLocks, _ = ctx.Value(namedLocksKey{}).(*NamedLocks)
 		overlapping, err := c.recordFormers(ctx, state, &change)
 		if err != nil {

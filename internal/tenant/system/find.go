@@ -31,33 +31,29 @@ func (s *State) LastDropped(name string) (Tombstone, bool) {
 }
 
 // WithID returns the database, named or restorable, whose ID has the given text. It never goes by names.
-func (s *State) WithID(id string) (Database, bool) {
-	for _, d := range s.Databases {
-		if d.ID.String() == id {
-			return d, true
-		}
+func (s *State) WithID(text string) (Database, bool) {
+	var id base.DatabaseID
+	if id.UnmarshalText([]byte(text)) != nil || id.String() != text {
+		return Database{}, false
 	}
-	for _, t := range s.Tombstones {
-		if t.Stage == Dropped && t.ID.String() == id {
-			return t.Database, true
-		}
+	if d, ok := s.Named(id); ok || !s.IsDropped(id) {
+		return d, ok
 	}
-	return Database{}, false
+	t, _ := s.Tombstone(id)
+	return t.Database, true
 }
 
 // IsDropped reports whether a database has been dropped, and can still be restored.
 func (s *State) IsDropped(id base.DatabaseID) bool {
-	return slices.ContainsFunc(s.Tombstones, func(t Tombstone) bool { return t.ID == id && t.Stage == Dropped })
+	t, ok := s.Tombstone(id)
+	return ok && t.Stage == Dropped
 }
 
 // IsNameless reports whether a database has lost its name, or has never had one. An unfinished copy is about to get one, and does not count.
 func (s *State) IsNameless(id base.DatabaseID) bool {
-	for _, d := range s.Databases {
-		if d.ID == id {
-			return false
-		}
-	}
-	return id != base.SystemDatabase && !slices.ContainsFunc(s.Tombstones, func(t Tombstone) bool { return t.ID == id && t.Stage == Unfinished })
+	_, named := s.Named(id)
+	t, _ := s.Tombstone(id)
+	return !named && id != base.SystemDatabase && t.Stage != Unfinished
 }
 
 // Taken reports whether a name already stands for a database, as its name or as its ID.
@@ -69,10 +65,25 @@ func (s *State) Taken(name string) bool {
 
 // DroppedAs returns the restorable tombstone that has an ID, or else those that have a name, oldest first.
 func (s *State) DroppedAs(name string) []Tombstone {
-	d, isID := s.WithID(name)
-	found := slices.DeleteFunc(slices.Clone(s.Tombstones), func(t Tombstone) bool {
-		return t.Stage != Dropped || !t.Is(name) || isID && t.ID != d.ID
-	})
+	found := withPrefix(&s.tombstones.index, namePart(name))
+	if d, isID := s.WithID(name); isID {
+		found = withPrefix(&s.tombstones.rows, idPart(d.ID))
+	}
+	found = slices.DeleteFunc(found, func(t Tombstone) bool { return t.Stage != Dropped || !t.Is(name) })
 	slices.SortFunc(found, func(a, b Tombstone) int { return cmp.Compare(a.Dropped, b.Dropped) })
+	return found
+}
+
+// Among returns the databases that have some names, each once, or all if the list is nil.
+func (s *State) Among(names []string) (found []Database) {
+	if names == nil {
+		return s.Databases()
+	}
+	listed := map[Database]bool{}
+	for _, name := range names {
+		if d, ok := s.Lookup(name); ok && !listed[d] {
+			found, listed[d] = append(found, d), true
+		}
+	}
 	return found
 }

@@ -28,7 +28,7 @@ type Former struct {
 // formersOf returns the earlier holders of a name, oldest first.
 func (s *State) formersOf(name string) (formers []Former) {
 	recorded := make(map[base.DatabaseID]bool)
-	for _, f := range s.Formers {
+	for _, f := range withPrefix(&s.formers.rows, namePart(name)) {
 		if Fold(f.Name) == Fold(name) {
 			formers, recorded[f.ID] = append(formers, f), true
 		}
@@ -43,15 +43,18 @@ func (s *State) formersOf(name string) (formers []Former) {
 	return append(unrecorded, formers...)
 }
 
+// lostBy returns the records of the names that a database has lost.
+func (s *State) lostBy(id base.DatabaseID) []Former { return withPrefix(&s.formers.index, idPart(id)) }
+
 // Had reports whether a database is known to have had a name, and lost it.
 func (s *State) Had(id base.DatabaseID, name string) bool {
-	return slices.ContainsFunc(s.Formers, func(f Former) bool { return f.ID == id && Fold(f.Name) == Fold(name) })
+	return slices.ContainsFunc(s.lostBy(id), func(f Former) bool { return Fold(f.Name) == Fold(name) })
 }
 
 // NamesLostAfter returns the names that a database may still have had at a time, and has lost since.
 func (s *State) NamesLostAfter(id base.DatabaseID, at base.Timestamp) (names []string) {
-	for _, f := range s.Formers {
-		if f.ID == id && at < f.Until {
+	for _, f := range s.lostBy(id) {
+		if at < f.Until {
 			names = append(names, f.Name)
 		}
 	}
@@ -61,14 +64,14 @@ func (s *State) NamesLostAfter(id base.DatabaseID, at base.Timestamp) (names []s
 // WasCalled reports whether a database has a name, or is still known to have had it.
 func (s *State) WasCalled(id base.DatabaseID, name string) bool {
 	holder, ok := s.Lookup(name)
-	return ok && holder.ID == id || s.Had(id, name) ||
-		slices.ContainsFunc(s.Tombstones, func(t Tombstone) bool { return t.ID == id && SameName(t.Name, name) })
+	t, buried := s.Tombstone(id)
+	return ok && holder.ID == id || s.Had(id, name) || buried && SameName(t.Name, name)
 }
 
 // PassedBetween reports whether a name has passed from either of two databases to the other, directly or not.
 // The time is the latest Until of such a name, which stays in the future for as long as some node may not have heard.
 func (s *State) PassedBetween(a, b base.DatabaseID) (until base.Timestamp, passed bool) {
-	for _, f := range s.Formers {
+	for _, f := range append(s.lostBy(a), s.lostBy(b)...) {
 		if f.Succeeded != 0 && (f.ID == a && s.WasCalled(b, f.Name) || f.ID == b && s.WasCalled(a, f.Name)) {
 			until, passed = max(until, f.Until), true
 		}
@@ -139,7 +142,9 @@ func (c *Cache) recordFormers(ctx context.Context, state *State, change *Change)
 	for _, d := range change.Unlink {
 		change.Record = append(change.Record, Former{Database: d, Turn: lastTurn(state.formersOf(d.Name)) + 1, Until: until})
 	}
+	var lost []Former
 	for _, d := range change.Link {
+		lost = append(lost, state.lostBy(d.ID)...)
 		last, ok := change.takeLastFormer(state, d.Name)
 		if !ok || last.ID == d.ID {
 			continue // it has only got its own name back
@@ -156,7 +161,7 @@ func (c *Cache) recordFormers(ctx context.Context, state *State, change *Change)
 			overlapping, change.Await = append(overlapping, last), true
 		}
 	}
-	for _, f := range slices.Concat(state.Formers, change.Record) {
+	for _, f := range append(lost, change.Record...) {
 		renamed := slices.ContainsFunc(change.Link, func(d Database) bool { return d.ID == f.ID })
 		if renamed && f.Until > base.TimestampOf(c.clock.Wall()) && !slices.Contains(change.Forget, f) && !slices.Contains(overlapping, f) {
 			overlapping, change.Await = append(overlapping, f), true // see NamesLostAfter

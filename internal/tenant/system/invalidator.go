@@ -45,12 +45,13 @@ type Invalidator struct {
 	Audience Audience
 	Pin      Pinner // see Local
 
+	notices    notices
 	mu         sync.Mutex
 	readerList *readerList // for the latest time that this node opened the system database
 }
 
 // Read is Store.Read for a reader.
-func (v *Invalidator) Read(ctx context.Context, reader Reader, since Version) (*State, error) {
+func (v *Invalidator) Read(ctx context.Context, reader Reader, at Position) (*Delta, error) {
 	r, err := v.open(ctx)
 	if err == nil {
 		err = r.enrol(ctx, reader)
@@ -60,7 +61,7 @@ func (v *Invalidator) Read(ctx context.Context, reader Reader, since Version) (*
 	}
 	// Whoever has been outwaited must leave the list now, or the next owner would wait for it again.
 	r.remove(ctx, func(other Reader, age time.Duration) bool { return age >= CopyLife && !v.Audience.Expects(other) })
-	return r.local.Read(ctx, since)
+	return r.local.Read(ctx, at)
 }
 
 // Apply is Store.Apply.
@@ -92,7 +93,11 @@ func (v *Invalidator) Apply(ctx context.Context, change Change) error {
 func (v *Invalidator) tell(ctx context.Context, r *readerList, reader Reader, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	for ctx.Err() == nil && r.has(reader) && !v.Audience.Tell(ctx, reader) {
+	to := addressee{reader, StoreTimeout(ctx)}
+	if limit <= to.storeTimeout {
+		to.storeTimeout = timeout // nobody waits that long for the answer, so the reader would give up its copy for nothing
+	}
+	for ctx.Err() == nil && r.has(reader) && !v.notices.tell(ctx, v.Audience, to) {
 		clock.Sleep(ctx, tellPause)
 	}
 }

@@ -103,7 +103,7 @@ func TestAnEarlierProcessDoesNotSupersedeALaterOne(t *testing.T) {
 	runSuccession(t, func(t *testing.T, s succession) {
 		cache, store := s.start("a-1")
 		for _, reader := range []system.Reader{"b-3", "b-2"} { // whose request was long on its way
-			store.Invalidator.Read(t.Context(), reader, 0)
+			store.Invalidator.Read(t.Context(), reader, system.Position{})
 		}
 		store.Dismiss(t.Context(), "b-2")
 		if took := update(t, cache, revoke()); took < system.MaxAge {
@@ -133,7 +133,7 @@ func TestANameIsNotUsedAgainWhileSomeNodeMayHaveItsOldMeaning(t *testing.T) {
 			go cache.Update(t.Context(), func(*system.State) (system.Change, error) { return freeing, nil })
 			time.Sleep(time.Second)
 			update(t, cache, link("D"))
-			if state, err := paused.Get(t.Context()); err == nil && state.Databases["d"] == old[0] {
+			if state, err := paused.Get(t.Context()); err == nil && state.WithSystem()["d"] == old[0] {
 				t.Errorf("after a %s, and a creation that has returned, a node has the old database", how)
 			}
 		})
@@ -146,11 +146,11 @@ type slowStore struct {
 	delay time.Duration
 }
 
-func (s slowStore) Read(ctx context.Context, since system.Version) (*system.State, error) {
+func (s slowStore) Read(ctx context.Context, at system.Position) (*system.Delta, error) {
 	if err := clock.Sleep(ctx, s.delay); err != nil {
 		return nil, err
 	}
-	return s.Store.Read(ctx, since)
+	return s.Store.Read(ctx, at)
 }
 
 // A node that is stopping still hears of changes. To read one after its farewell would put it on the list again.

@@ -1,13 +1,11 @@
 package system
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -23,22 +21,24 @@ import (
 //	'f' | folded name | 0 | turn uint64   Former, as JSON
 //	'g' | name           a global variable's value, as text
 //	'h'                  header, as JSON
+//	'l' | version uint64 | key   empty: that version wrote that key
 //	'n' | folded name    Database, as JSON
 //	'r' | Reader         empty
 //	's' | id             Settings, as JSON
 //	't' | id             Tombstone, as JSON
+//	'u' | key            a row of Accounts
 const (
-	accountsTag  = 'a'
-	clusterTag   = 'c'
-	formerTag    = 'f'
-	globalTag    = 'g'
-	headerTag    = 'h'
-	nameTag      = 'n'
-	readerTag    = 'r'
-	settingsTag  = 's'
-	tombstoneTag = 't'
-
-	pieceBytes = 4 << 10
+	wholeAccountsTag = 'a'
+	clusterTag       = 'c'
+	formerTag        = 'f'
+	globalTag        = 'g'
+	headerTag        = 'h'
+	logTag           = 'l'
+	nameTag          = 'n'
+	readerTag        = 'r'
+	settingsTag      = 's'
+	tombstoneTag     = 't'
+	accountTag       = 'u'
 )
 
 const timeout = 30 * time.Second
@@ -83,18 +83,18 @@ type Local struct {
 }
 
 // Read implements Store.
-func (l Local) Read(ctx context.Context, since Version) (state *State, err error) {
+func (l Local) Read(ctx context.Context, at Position) (delta *Delta, err error) {
 	err = l.run(ctx, txn.Options{ReadOnly: true}, func(t *txn.Txn) error {
 		h, err := readHeader(ctx, t, txn.Access{})
-		if err == nil && h.Version != since {
-			state, err = Decode(t.Scan(ctx, kv.Span{}, kv.Ascending, txn.Access{}))
+		if err == nil {
+			delta, err = readDelta(ctx, t, at, h.Version)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return state, nil
+	return delta, nil
 }
 
 // Apply implements Store.
@@ -108,44 +108,42 @@ func (l Local) Apply(ctx context.Context, change Change) error {
 func (l Local) apply(ctx context.Context, change Change, permit txn.Permit) error {
 	opts := txn.Options{LockTimeout: timeout, Permit: func(context.Context) (txn.Permit, error) { return permit, nil }}
 	return l.run(ctx, opts, func(t *txn.Txn) error {
-		h, err := readHeader(ctx, t, txn.Access{Mode: txn.Update})
-		if err != nil {
-			return err
-		}
-		if err := applyVersion(ctx, t, &h, change.Finalise); err != nil {
-			return err
-		}
-		if err := h.Format.Require(change.Needs(), "This change"); err != nil {
-			return err
-		}
-		if err := checkSpellings(ctx, t, h, change); err != nil {
-			return err
-		}
-		if err := applyNames(ctx, t, change); err != nil {
-			return err
-		}
-		if err := change.checkDates(t.Wall()); err != nil {
-			return err
-		}
-		if err := applyCluster(ctx, t, change.Cluster); err != nil {
-			return err
-		}
-		if err := change.Globals.apply(ctx, t); err != nil {
-			return err
-		}
-		if change.Accounts != nil {
-			h.Accounts++
-			if h.Accounts != change.Accounts.Version {
-				return ErrStale
-			}
-			if err := writeAccounts(ctx, t, change.Accounts.Data); err != nil {
+		w := &writer{txn: t}
+		// The header comes last. Every change locks it, and the other parts may have to wait for pages.
+		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyHeader} {
+			if err := part(ctx, w, change); err != nil {
 				return err
 			}
 		}
-		h.Version++
-		h.Forgotten = max(h.Forgotten, change.Forgotten)
-		return t.Put(ctx, []byte{headerTag}, encode(h))
+		return change.checkDates(t.Wall())
 	})
+}
+
+// applyHeader gives the change its version.
+func applyHeader(ctx context.Context, w *writer, change Change) error {
+	h, err := readHeader(ctx, w.txn, txn.Access{Mode: txn.Update})
+	if err != nil {
+		return err
+	}
+	if err := applyVersion(ctx, w.txn, &h, change.Finalise); err != nil {
+		return err
+	}
+	if err := h.Format.Require(change.Needs(), "This change"); err != nil {
+		return err
+	}
+	if change.AccountsSeen != 0 && change.AccountsSeen != h.Accounts || change.Accounts != nil && change.Accounts.Version != h.Accounts+1 {
+		return ErrStale
+	}
+	if h.Version++; change.changesAccounts() {
+		h.Accounts++
+	}
+	h.Forgotten = max(h.Forgotten, change.Forgotten)
+	if err := w.set(ctx, []byte{headerTag}, encode(h)); err != nil {
+		return err
+	} else if change.Accounts != nil {
+		return change.Accounts.writeWhole(ctx, w.txn)
+	}
+	return w.log(ctx, h.Version)
 }
 
 // Barrier implements Store, for the databases that this node can open.
@@ -189,100 +187,44 @@ func readHeader(ctx context.Context, t *txn.Txn, access txn.Access) (header, err
 	return h, err
 }
 
-// Decode returns the state in a scan of the whole system database, which it closes.
-func Decode(it kv.Iterator) (*State, error) {
-	state := &State{Databases: map[string]Database{}, Settings: map[base.DatabaseID]Settings{}, Globals: map[string]string{}}
-	defer it.Close()
-	for it.Next() {
-		var err error
-		switch data := it.Value().Data(); it.Key()[0] {
-		case accountsTag:
-			state.Accounts.Data = append(state.Accounts.Data, data...)
-		case clusterTag:
-			err = json.Unmarshal(data, &state.Cluster)
-		case formerTag:
-			var f Former
-			err = json.Unmarshal(data, &f)
-			state.Formers = append(state.Formers, f)
-		case globalTag:
-			state.Globals[string(it.Key()[1:])] = string(data)
-		case headerTag:
-			var h header
-			err = json.Unmarshal(data, &h)
-			if err == nil && h.Format > version.Latest {
-				return nil, version.Supported.CheckStore(h.Format)
-			}
-			state.Version, state.Accounts.Version, state.Finalised = h.Version, h.Accounts, h.Format
-			state.Forgotten = h.Forgotten
-		case nameTag:
-			var d Database
-			err = json.Unmarshal(data, &d)
-			state.Databases[Fold(d.Name)] = d
-		case settingsTag:
-			var id base.DatabaseID
-			var settings Settings
-			copy(id[:], it.Key()[1:])
-			err = json.Unmarshal(data, &settings)
-			state.Settings[id] = settings
-		case tombstoneTag:
-			var dead Tombstone
-			err = json.Unmarshal(data, &dead)
-			state.Tombstones = append(state.Tombstones, dead)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("key %q: %w", it.Key(), err)
-		}
-	}
-	return state, it.Err()
-}
-
-func applyNames(ctx context.Context, t *txn.Txn, change Change) error {
+func applyNames(ctx context.Context, w *writer, change Change) error {
 	for _, d := range change.Unlink {
-		if err := swap(ctx, t, nameKey(d.Name), encode(d), nil); err != nil {
+		if err := w.swap(ctx, nameKey(d.Name), encode(d), nil); err != nil {
 			return err
 		}
 	}
 	for _, d := range change.Link {
-		if err := swap(ctx, t, nameKey(d.Name), nil, encode(d)); err != nil {
+		if err := w.swap(ctx, nameKey(d.Name), nil, encode(d)); err != nil {
 			return err
 		}
 	}
 	for _, dead := range change.Exhume {
-		if err := swap(ctx, t, idKey(tombstoneTag, dead.ID), encode(dead), nil); err != nil {
+		if err := w.swap(ctx, idKey(tombstoneTag, dead.ID), encode(dead), nil); err != nil {
 			return err
 		}
 	}
 	for _, dead := range change.Bury {
-		if err := t.Put(ctx, idKey(tombstoneTag, dead.ID), encode(dead)); err != nil {
+		if err := w.set(ctx, idKey(tombstoneTag, dead.ID), encode(dead)); err != nil {
 			return err
 		}
 	}
 	for _, f := range change.Forget {
-		if err := swap(ctx, t, formerKey(f), encode(f), nil); err != nil {
+		if err := w.swap(ctx, formerKey(f), encode(f), nil); err != nil {
 			return err
 		}
 	}
 	for _, f := range change.Record {
-		if err := swap(ctx, t, formerKey(f), nil, encode(f)); err != nil {
+		if err := w.swap(ctx, formerKey(f), nil, encode(f)); err != nil {
 			return err
 		}
 	}
 	for id, settings := range change.Expect {
-		if err := swap(ctx, t, idKey(settingsTag, id), encodeSettings(settings), encodeSettings(settings)); err != nil {
+		if err := w.swap(ctx, idKey(settingsTag, id), encodeSettings(settings), encodeSettings(settings)); err != nil {
 			return err
 		}
 	}
-	return applySettings(ctx, t, change.Configure)
-}
-
-func applySettings(ctx context.Context, t *txn.Txn, changed map[base.DatabaseID]Settings) (err error) {
-	for id, settings := range changed {
-		if settings == (Settings{}) {
-			err = t.Delete(ctx, idKey(settingsTag, id))
-		} else {
-			err = t.Put(ctx, idKey(settingsTag, id), encode(settings))
-		}
-		if err != nil {
+	for id, settings := range change.Configure {
+		if err := w.set(ctx, idKey(settingsTag, id), encodeSettings(settings)); err != nil {
 			return err
 		}
 	}
@@ -294,34 +236,6 @@ func idKey(tag byte, id base.DatabaseID) []byte { return append([]byte{tag}, id[
 
 func formerKey(f Former) []byte {
 	return binary.BigEndian.AppendUint64(fmt.Appendf(nil, "%c%s\x00", formerTag, Fold(f.Name)), f.Turn)
-}
-
-// swap replaces an entry if it is old. Nil stands for no entry.
-func swap(ctx context.Context, t *txn.Txn, key []byte, old, new kv.Value) error {
-	switch value, err := t.Get(ctx, key, txn.Access{Mode: txn.Update}); {
-	case err != nil:
-		return err
-	case !bytes.Equal(value, old):
-		return ErrStale
-	case new == nil:
-		return t.Delete(ctx, key)
-	default:
-		return t.Put(ctx, key, new)
-	}
-}
-
-func writeAccounts(ctx context.Context, t *txn.Txn, data []byte) error {
-	if err := t.Clear(ctx, kv.Prefix([]byte{accountsTag})); err != nil {
-		return err
-	}
-	var number uint32
-	for piece := range slices.Chunk(data, pieceBytes) {
-		if err := t.Put(ctx, binary.BigEndian.AppendUint32([]byte{accountsTag}, number), kv.NewValue(piece)); err != nil {
-			return err
-		}
-		number++
-	}
-	return nil
 }
 
 // encodeSettings returns nil for those that need no entry.

@@ -70,7 +70,7 @@ func applyGuard(ctx context.Context, state *State, change *Change) error {
 		if change.Expect == nil {
 			change.Expect = map[base.DatabaseID]Settings{}
 		}
-		change.Expect[d.ID] = state.Settings[d.ID]
+		change.Expect[d.ID] = state.Settings(d.ID)
 	}
 	return guard(state, *change)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
-	"github.com/varvedb/varve/internal/txn"
 )
 
 // ClusterSettings apply to every database. They are all zero before cluster version StoredSettings.
@@ -44,14 +43,14 @@ func (s *State) ClusterRetention(flag time.Duration) time.Duration {
 
 // Retention returns how long a database's history is kept. See ClusterRetention for flag.
 func (s *State) Retention(id base.DatabaseID, flag time.Duration) time.Duration {
-	return cmp.Or(s.Settings[id].Retention, s.ClusterRetention(flag))
+	return cmp.Or(s.Settings(id).Retention, s.ClusterRetention(flag))
 }
 
-func applyCluster(ctx context.Context, t *txn.Txn, change *ClusterChange) error {
-	if change == nil {
+func applyCluster(ctx context.Context, w *writer, change Change) error {
+	if change.Cluster == nil {
 		return nil
 	}
-	return swap(ctx, t, []byte{clusterTag}, encodeCluster(change.Old), encodeCluster(change.New))
+	return w.swap(ctx, []byte{clusterTag}, encodeCluster(change.Cluster.Old), encodeCluster(change.Cluster.New))
 }
 
 // encodeCluster returns nil for settings that need no entry.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"iter"
 
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -34,36 +33,50 @@ func CheckSpelling(given, stored string) error {
 	return nil
 }
 
-// Granted lists the names of the databases on which, or on whose objects, some account has a grant.
-type Granted func(Accounts) iter.Seq[string]
+// Granted returns another spelling of a database's name on which, or on whose objects, some account has a grant, or else "".
+type Granted func(accounts Accounts, name string) string
 
 // ReadGrantsWith tells the cache how to read the accounts, which only SQL understands.
 func (c *Cache) ReadGrantsWith(granted Granted) { c.granted.Store(&granted) }
 
 // CheckName returns a *SpellingError if a name, which is to be given to a database or granted, has another spelling already.
 func (c *Cache) CheckName(state *State, name string) error {
+	return c.CheckNameAgainst(state, state.Accounts, name)
+}
+
+// CheckNameAgainst is CheckName for a caller that is Noting what it reads of the state's accounts.
+func (c *Cache) CheckNameAgainst(state *State, accounts Accounts, name string) error {
 	if d, ok := state.Lookup(name); ok {
 		return CheckSpelling(name, d.Name)
 	}
+	return c.checkGrants(accounts, name)
+}
+
+func (c *Cache) checkGrants(accounts Accounts, name string) error {
 	if granted := c.granted.Load(); granted != nil {
-		for other := range (*granted)(state.Accounts) {
-			if CheckSpelling(name, other) != nil {
-				return &SpellingError{Given: name, Stored: other, Granted: true}
-			}
+		if other := (*granted)(accounts, name); other != "" {
+			return &SpellingError{Given: name, Stored: other, Granted: true}
 		}
 	}
 	return nil
 }
 
-// checkSpellings fails a change if, since CheckName passed it, a database or a grant may have got another spelling of its name.
-func checkSpellings(ctx context.Context, t *txn.Txn, h header, change Change) error {
-	if change.AccountsSeen != 0 && change.AccountsSeen != h.Accounts {
-		return ErrStale
+// keepSpellings makes a change fail if, since CheckName passed it, a name that it gives has been granted in another spelling.
+func (c *Cache) keepSpellings(state *State, change *Change) {
+	for _, d := range change.Link {
+		c.checkGrants(state.Accounts.Noting(&change.Seen), d.Name) // for what it reads
+		if len(state.Accounts.Data) > 0 {
+			change.AccountsSeen = state.Accounts.Version
+		}
 	}
+}
+
+// checkGranted fails a grant if, since CheckName passed it, a database has got another spelling of its name.
+func checkGranted(ctx context.Context, w *writer, change Change) error {
 	if change.Granted == "" {
 		return nil
 	}
-	value, err := t.Get(ctx, nameKey(change.Granted), txn.Access{})
+	value, err := w.txn.Get(ctx, nameKey(change.Granted), txn.Access{})
 	if err != nil || !value.Exists() {
 		return err
 	}

@@ -1,9 +1,9 @@
 // Package system keeps what all of a store's databases share: their names and
 // the accounts that may use them. Both live in the system database.
 //
-// Every node reads a copy of the whole of it, which is a cache with a lease (Cache).
-// The owner of the system database invalidates those copies when it makes a change
-// (Invalidator). A Change is a compare-and-swap, with a condition for each part.
+// Every node has a copy of its rows, which is a cache with a lease (Cache). The owner of the
+// system database invalidates those copies when it makes a change (Invalidator), and each node then
+// reads the rows that have changed (Delta). A Change is a compare-and-swap, with a condition for each part.
 //
 // Invariants:
 //   - No node acts on a copy that is older than MaxAge.
@@ -14,7 +14,6 @@ package system
 import (
 	"context"
 	"errors"
-	"maps"
 	"strings"
 	"time"
 
@@ -68,6 +67,7 @@ type Settings struct {
 	Retention time.Duration `json:"retention,omitempty"`
 	Pace      int           `json:"pace,omitempty"` // the most log requests a second
 	ReadOnly  bool          `json:"readOnly,omitempty"`
+	Replicas  int           `json:"replicas,omitempty"` // how many other nodes answer its reads
 
 	HotRows StoredLevel `json:"pipelineHotRows,omitempty"`
 }
@@ -98,27 +98,6 @@ func (s StoredLevel) Level() hotrows.Level {
 	return hotrows.Level(s)
 }
 
-// Accounts holds every account and grant, in a form that only SQL understands.
-type Accounts struct {
-	Version Version `json:"version"` // counts changes to the accounts alone
-	Data    []byte  `json:"data"`
-}
-
-// State is the whole system database at one version. It is never modified.
-type State struct {
-	Version    Version                      `json:"version"`
-	Databases  map[string]Database          `json:"databases"` // by Fold(name)
-	Tombstones []Tombstone                  `json:"tombstones"`
-	Formers    []Former                     `json:"formers"` // by Fold(name), then by Turn
-	Settings   map[base.DatabaseID]Settings `json:"settings"`
-	Cluster    ClusterSettings              `json:"cluster,omitzero"`
-	Globals    map[string]string            `json:"globals,omitempty"` // the variables that SET GLOBAL has set
-	Accounts   Accounts                     `json:"accounts"`
-	Finalised  version.Cluster              `json:"finalised,omitempty"` // read it with ClusterVersion: release 0.1.0 sends none
-	// Forgotten is the latest time for which a record has been dropped from Formers, or zero.
-	Forgotten base.Timestamp `json:"forgotten,omitempty"`
-}
-
 // Fold returns the form in which database names are compared.
 func Fold(name string) string { return strings.ToLower(name) }
 
@@ -126,21 +105,8 @@ func Fold(name string) string { return strings.ToLower(name) }
 // that: it takes "ſ" for "s" and "ς" for "σ", where Fold, and so the catalog and the grants, do not.
 func SameName(a, b string) bool { return a == b || Fold(a) == Fold(b) }
 
-// Lookup finds a database by name.
-func (s *State) Lookup(name string) (Database, bool) {
-	d, ok := s.Databases[Fold(name)]
-	return d, ok
-}
-
 // Name is what the system database is called in commands. No other database may be.
 const Name = "mysql"
-
-// WithSystem returns Databases together with the system database.
-func (s *State) WithSystem() map[string]Database {
-	all := map[string]Database{Name: {Name: Name, ID: base.SystemDatabase}}
-	maps.Copy(all, s.Databases)
-	return all
-}
 
 // Change is applied whole or not at all, in the order of its fields. Each part
 // carries its own condition, so unrelated changes do not fail each other.
@@ -155,8 +121,12 @@ type Change struct {
 	Configure map[base.DatabaseID]Settings `json:"configure"`
 	Cluster   *ClusterChange               `json:"cluster,omitempty"`
 	Globals   GlobalsChange                `json:"globals,omitempty"`
-	Accounts  *Accounts                    `json:"accounts"` // its Version must be the next one
-	Await     bool                         `json:"await"`    // see MustBeHeard
+	Await     bool                         `json:"await"` // see MustBeHeard
+	// AccountRows are written if each span is still as it was Seen. They need version.Release030.
+	Seen        []Seen `json:"seen,omitempty"`
+	AccountRows []Row  `json:"accountRows,omitempty"`
+	// Accounts replaces Accounts.Data. Its Version must be the next one.
+	Accounts *Accounts `json:"accounts"`
 	// Forgotten raises State.Forgotten.
 	Forgotten base.Timestamp `json:"forgotten,omitempty"`
 	// Finalise raises the cluster version. Every listed reader must support it.
@@ -165,23 +135,25 @@ type Change struct {
 	StoreTimeout time.Duration `json:"storeTimeout,omitempty"`
 	// NamedLocks, unless it is nil, must be pinned while the change commits. An older node ignores it.
 	NamedLocks *NamedLocks `json:"namedLocks,omitempty"`
-	// These keep what CheckName has found true until the change commits. An older node ignores them.
+	// These, with Seen, keep what CheckName has found true until the change commits. An older node ignores them.
 	AccountsSeen Version `json:"accountsSeen,omitempty"` // unless it is zero, the accounts must be at this version
 	Granted      string  `json:"granted,omitempty"`      // no database may have another spelling of this name
 }
 
 // MustBeHeard reports whether Apply has to wait until no node will act on an earlier state.
 func (c Change) MustBeHeard() bool {
-	return c.Await || c.Accounts != nil || len(c.Unlink) > 0 || c.Finalise != 0 || c.Cluster.changes() || len(c.Globals) > 0
+	return c.Await || c.changesAccounts() || len(c.Unlink) > 0 || c.Finalise != 0 || c.Cluster.changes() || len(c.Globals) > 0
 }
+
+func (c Change) changesAccounts() bool { return c.Accounts != nil || len(c.AccountRows) > 0 }
 
 // ErrStale means that a condition of a Change did not hold, so nothing changed.
 var ErrStale = errors.New("the system database has changed")
 
 // Store is the way to the system database, wherever it is open.
 type Store interface {
-	// Read returns the current state, or nil if its version is still since.
-	Read(ctx context.Context, since Version) (*State, error)
+	// Read returns what follows a position, or nil if that is the current version.
+	Read(ctx context.Context, at Position) (*Delta, error)
 	// Apply makes a change durable.
 	Apply(ctx context.Context, change Change) error
 	// Barrier puts a barrier in the log of any database, wherever that is open.

@@ -31,12 +31,12 @@ type flaky struct {
 
 var errDown = errors.New("down")
 
-func (f *flaky) Read(ctx context.Context, since system.Version) (*system.State, error) {
+func (f *flaky) Read(ctx context.Context, at system.Position) (*system.Delta, error) {
 	f.reads.Add(1)
 	if f.down.Load() {
 		return nil, errDown
 	}
-	return f.Store.Read(ctx, since)
+	return f.Store.Read(ctx, at)
 }
 
 func run(t *testing.T, test func(*testing.T, *flaky, *system.Cache)) {
@@ -73,17 +73,17 @@ func TestConditions(t *testing.T) {
 				t.Fatalf("step %d: got %v, want %v", i, err, step.want)
 			}
 		}
-		state, err := store.Read(t.Context(), 0)
+		state, err := new(system.Follower).Advance(t.Context(), store.Read)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if d, _ := state.Lookup("Pictures"); d != renamed || len(state.Databases) != 1 || len(state.Tombstones) != 1 || state.Version != 4 {
-			t.Errorf("state is %+v %+v at version %d", state.Databases, state.Tombstones, state.Version)
+		if d, _ := state.Lookup("Pictures"); d != renamed || len(state.Databases()) != 1 || len(state.Tombstones()) != 1 || state.Version != 4 {
+			t.Errorf("state is %+v %+v at version %d", state.Databases(), state.Tombstones(), state.Version)
 		}
 		if !bytes.Equal(state.Accounts.Data, long) {
 			t.Errorf("accounts have %d bytes, want %d", len(state.Accounts.Data), len(long))
 		}
-		if again, err := store.Read(t.Context(), state.Version); again != nil || err != nil {
+		if again, err := store.Read(t.Context(), system.Position{Version: state.Version}); again != nil || err != nil {
 			t.Errorf("an unchanged state was read again: %v", err)
 		}
 	})
@@ -105,7 +105,7 @@ func TestConcurrentUpdatesAreAllKept(t *testing.T) {
 			})
 		}
 		group.Wait()
-		if state, err := cache.Get(t.Context()); err != nil || len(state.Databases) != writers || len(state.Accounts.Data) != writers {
+		if state, err := cache.Get(t.Context()); err != nil || len(state.Databases()) != writers || len(state.Accounts.Data) != writers {
 			t.Errorf("got %+v, %v", state, err)
 		}
 	})
@@ -193,8 +193,8 @@ func TestCacheForgetsAStateThatItsOwnChangeMadeStale(t *testing.T) {
 // lagging is a Store whose answers to reads take 10 s to arrive.
 type lagging struct{ system.Store }
 
-func (l lagging) Read(ctx context.Context, since system.Version) (*system.State, error) {
-	state, err := l.Store.Read(ctx, since)
+func (l lagging) Read(ctx context.Context, at system.Position) (*system.Delta, error) {
+	state, err := l.Store.Read(ctx, at)
 	return state, errors.Join(err, clock.Sleep(ctx, 10*time.Second))
 }
 
@@ -213,7 +213,7 @@ func TestCatchingUpNeitherWaitsForAnEarlierReadNorTrustsIt(t *testing.T) {
 		if err := cache.Apply(system.WithStoreTimeout(t.Context(), 2*time.Second), link("a")); err != nil || time.Since(began) > 5*time.Second {
 			t.Errorf("the change took %v: %v", time.Since(began), err)
 		}
-		if state := <-earlier; state == nil || len(state.Databases) != 1 {
+		if state := <-earlier; state == nil || len(state.Databases()) != 1 {
 			t.Errorf("after the change, a reader got %+v", state)
 		}
 	})

@@ -28,7 +28,16 @@ func (s *State) Active(c version.Cluster) bool { return s.ClusterVersion() >= c 
 // Needs returns the cluster version that the store must be at once the change is made. The
 // owner of the system database must support it, or it would ignore the fields that it does
 // not know, and report success.
-func (c Change) Needs() version.Cluster { return max(c.Finalise, version.Initial) }
+func (c Change) Needs() version.Cluster {
+	isNew := len(c.AccountRows) > 0
+	for _, settings := range c.Configure {
+		isNew = isNew || settings.Replicas != 0
+	}
+	if isNew {
+		return max(c.Finalise, version.Release030)
+	}
+	return max(c.Finalise, version.Initial)
+}
 
 // Versions returns the cluster versions that a reader's build supports.
 func (r Reader) Versions() version.Range { return version.RangeOf(string(r)) }

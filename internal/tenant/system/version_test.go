@@ -44,7 +44,7 @@ func TestFinalisingWaitsForOlderNodesAndThenRefusesThem(t *testing.T) {
 		if got := cache.Last().ClusterVersion(); got != version.Latest {
 			t.Errorf("the store is at cluster version %d", got)
 		}
-		if _, err := store.Invalidator.Read(t.Context(), previous, 0); !errors.Is(err, version.ErrIncompatible) {
+		if _, err := store.Invalidator.Read(t.Context(), previous, system.Position{}); !errors.Is(err, version.ErrIncompatible) {
 			t.Errorf("the older node came back, and got %v", err)
 		}
 		if took := update(t, cache, revoke()); took > time.Second {
@@ -63,7 +63,7 @@ func TestAnOlderNodeWhoseSuccessorWasRefusedHoldsUpNoFinalisation(t *testing.T) 
 		update(t, older, link("d"))
 		cache, store := s.start(current("b-2"))
 		successor := system.Reader("a-3" + version.Range{Oldest: version.Latest, Latest: version.Latest}.Tag())
-		if _, err := store.Invalidator.Read(t.Context(), successor, 0); !errors.Is(err, version.ErrIncompatible) {
+		if _, err := store.Invalidator.Read(t.Context(), successor, system.Position{}); !errors.Is(err, version.ErrIncompatible) {
 			t.Fatalf("the successor got %v", err)
 		}
 		update(t, cache, system.Change{Finalise: version.Latest})

@@ -170,15 +170,15 @@ func (w *world) end() {
 		})
 		return state
 	}
-	for name := range read().Databases {
-		w.dropName(name)
+	for _, d := range read().Databases() {
+		w.dropName(system.Fold(d.Name))
 	}
 	// A crashed copy is given a day, and each generation of copies holds up its source for a few rounds.
 	deadline := time.Now().Add(w.retention*5/2 + 24*time.Hour + time.Duration(len(w.tenants))*(time.Hour+w.retention/28))
-	for !w.failed() && len(read().Tombstones) > 0 {
+	for !w.failed() && len(read().Tombstones()) > 0 {
 		w.wait(w.retention / 4)
 		if time.Now().After(deadline) {
-			w.fail("leak: these are never forgotten: %+v", read().Tombstones)
+			w.fail("leak: these are never forgotten: %+v", read().Tombstones())
 		}
 	}
 	for _, entry := range w.objects.all("") {
