@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
@@ -21,7 +22,10 @@ func brieflyOpenRig(t *testing.T, idleAfter time.Duration) *rig {
 	store := simstore.New(simstore.NewMemory(), 1)
 	t.Cleanup(func() { store.Close() })
 	store.SetFaults(simstore.Typical())
-	env := dbtest.NewEnv(t, store.Bucket("node"))
+	return brieflyOpenRigIn(t, dbtest.NewEnv(t, store.Bucket("node")), idleAfter)
+}
+
+func brieflyOpenRigIn(t *testing.T, env *db.Env, idleAfter time.Duration) *rig {
 	r := &rig{t: t, ctx: t.Context(), node: hosting.New(hosting.Config{Env: env, IdleAfter: idleAfter})}
 	r.must(r.node.Create(r.ctx, base.SystemDatabase))
 	names := system.NewCache(system.Local{Opener: r.node}, env.Clock)

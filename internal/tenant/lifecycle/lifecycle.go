@@ -45,6 +45,8 @@ type Host interface {
 	Open(context.Context, base.DatabaseID) (*txn.Manager, error)
 	// Opened returns the database if it is open here already, and otherwise nil.
 	Opened(base.DatabaseID) *txn.Manager
+	// Held lists the databases that are open, opening or closing here.
+	Held() []base.DatabaseID
 	// ReleaseNameless closes a database that has no name in the state, unless a restore is using it.
 	ReleaseNameless(*system.State, base.DatabaseID)
 }

@@ -25,6 +25,14 @@ const unfinishedLimit = 24 * time.Hour
 // ones to remove them. An open database takes memory, and a tenant can leave thousands that all fall due together.
 const parallelDropped = 32
 
+const (
+	// parallelLooks is how many closed databases it looks at at once, and parallelIdle how many of the named ones it opens.
+	parallelLooks = 16
+	parallelIdle  = 256
+	// recordEvery is how often it records rests.
+	recordEvery = 30 * time.Second
+)
+
 // roundEvery is both the time between a database's rounds and the grace of its
 // dead objects: ten minutes, unless its whole retention is under a few hours.
 func roundEvery(retention time.Duration) time.Duration {
@@ -41,6 +49,8 @@ type gcScheduler struct {
 	logs    target                      // stands for all shared logs
 
 	collecting, dismantling chan struct{} // semaphores of parallelDropped
+	looking, reopening      chan struct{} // and of parallelLooks and parallelIdle
+	pending                 pendingRests
 
 	objects, bytes, failures atomic.Int64
 }
@@ -51,7 +61,9 @@ type target struct {
 	busy      atomic.Bool
 	collector *gc.Collector
 	lookedAt  clock.Instant
-	postponed bool // the last look found work, but too many dropped databases were open
+	postponed bool   // the last look found work, but too many databases were open
+	untidy    bool   // the last look found leftovers, or could not tell
+	endTurn   func() // lets another be looked at; it must come before any long wait
 }
 
 // look reports whether it is time to look again at a database that nobody is using.
@@ -68,6 +80,8 @@ func (s *Manager) startGCScheduler() {
 	s.gcScheduler.stop, s.gcScheduler.woken = stop, make(chan struct{}, 1)
 	s.gcScheduler.collecting = make(chan struct{}, parallelDropped)
 	s.gcScheduler.dismantling = make(chan struct{}, parallelDropped)
+	s.gcScheduler.looking, s.gcScheduler.reopening = make(chan struct{}, parallelLooks), make(chan struct{}, parallelIdle)
+	s.gcScheduler.pending.rests = map[base.DatabaseID]system.Rest{}
 	s.gcScheduler.workers.Go(func() { s.runScheduler(ctx) })
 }
 
@@ -94,71 +108,121 @@ func (g *gcScheduler) wake() {
 }
 
 func (s *Manager) runScheduler(ctx context.Context) {
-	for every := roundEvery(s.Retention); ; {
-		select {
-		case <-time.After(every):
-		case <-s.gcScheduler.woken:
-		case <-ctx.Done():
-			return
-		}
+	var current agenda
+	for every := roundEvery(s.Retention); s.workThrough(ctx, current, every); {
 		known := s.now()
 		state, err := s.System.Refresh(ctx)
-		if err != nil {
+		if current = (agenda{}); err != nil {
 			continue
 		}
 		every = roundEvery(state.ClusterRetention(s.Retention))
 		for id := range state.AllSettings() {
 			every = min(every, roundEvery(state.Retention(id, s.Retention)))
 		}
-		s.startRounds(ctx, state, known)
+		current = s.startRounds(ctx, state, known)
 	}
 }
 
-// startRounds starts a round for each database that has none under way. Rounds mostly wait,
-// and the store client keeps their requests behind all others. The state includes every change made before known.
-func (s *Manager) startRounds(ctx context.Context, state *system.State, known base.Timestamp) {
-	earlier, targets := s.gcScheduler.targets, make(map[base.DatabaseID]*target)
-	startRound := func(id base.DatabaseID, work func(context.Context, *target, gc.Policy) (gc.Report, error)) {
-		w := earlier[id]
-		if s.Placed != nil && !s.Placed(id) && (w == nil || !w.busy.Load()) {
+// agenda is the work of one interval.
+type agenda struct {
+	state  *system.State
+	known  base.Timestamp    // the state includes every change made before this
+	closed []base.DatabaseID // which wait for their turns to be looked at
+}
+
+// startRounds starts a round for each open database that has none under way, and lists the closed ones that are not resting.
+// Rounds mostly wait, and the store client keeps their requests behind all others.
+func (s *Manager) startRounds(ctx context.Context, state *system.State, known base.Timestamp) agenda {
+	a, earlier := agenda{state: state, known: known}, s.gcScheduler.targets
+	s.gcScheduler.targets = make(map[base.DatabaseID]*target)
+	consider := func(id base.DatabaseID, mayRest bool) {
+		w, open := earlier[id], s.Host.Opened(id) != nil
+		resting := mayRest && !open && state.Rest(id).Holds(known, state.Retention(id, s.Retention))
+		if (w == nil || !w.busy.Load()) && (resting || s.Placed != nil && !s.Placed(id)) {
 			return
 		}
-		if w == nil {
-			w = &target{id: id, collector: gc.New(s.Env, id)}
+		if w != nil {
+			s.gcScheduler.targets[id] = w
 		}
-		targets[id] = w
-		if !w.busy.CompareAndSwap(false, true) {
-			return
+		if open {
+			s.startRound(ctx, a, id, func() {})
+		} else {
+			a.closed = append(a.closed, id)
 		}
-		retention := state.Retention(id, s.Retention)
-		s.gcScheduler.workers.Go(func() {
-			defer w.busy.Store(false)
-			open := func(ctx context.Context) (*db.DB, error) { return s.open(ctx, id) }
-			r, err := work(ctx, w, gc.Policy{Retention: retention, Known: known, Grace: roundEvery(retention), Open: open, Gone: s.gone})
-			if errors.Is(err, base.ErrClosed) || r.Unfinished {
-				w.lookedAt = 0 // the work is half done, perhaps because it was closed for being idle
-			}
-			s.report(ctx, slog.Any("db", id), r, err)
-		})
 	}
-	startRound(base.SystemDatabase, s.collectSystem)
+	consider(base.SystemDatabase, false)
 	if s.Placed == nil || s.Placed(base.SystemDatabase) {
 		s.startLogPass(ctx, state.ClusterRetention(s.Retention))
 	}
-	named := make(map[base.DatabaseID]bool, 0)
-	for _, d := range state.Databases() {
-		named[d.ID] = true
-		startRound(d.ID, s.collectNamed)
-	}
 	for _, t := range state.Tombstones() {
-		if named[t.ID] {
-			continue // a request that was sent twice has left a tombstone for a copy that has since got its name
+		// A request that was sent twice may have left a tombstone for a copy that has since got its name.
+		if _, named := state.Named(t.ID); !named {
+			consider(t.ID, t.Stage == system.Dropped && known <= retentionEnd(t, state.Retention(t.ID, s.Retention)))
 		}
-		startRound(t.ID, func(ctx context.Context, w *target, p gc.Policy) (gc.Report, error) {
-			return s.collectTombstone(ctx, w, p, t)
-		})
 	}
-	s.gcScheduler.targets = targets
+	for _, d := range state.Databases() {
+		consider(d.ID, true)
+	}
+	return a
+}
+
+// workThrough gives closed databases their turns until the interval ends. It returns false if ctx has.
+func (s *Manager) workThrough(ctx context.Context, a agenda, interval time.Duration) bool {
+	end := time.After(interval)
+	for recording := time.Tick(recordEvery); ; {
+		var looking chan struct{}
+		if len(a.closed) > 0 {
+			looking = s.gcScheduler.looking
+		}
+		select {
+		case looking <- struct{}{}:
+			s.startRound(ctx, a, a.closed[0], sync.OnceFunc(func() { <-looking }))
+			a.closed = a.closed[1:]
+		case <-recording:
+			s.recordRests(ctx)
+		case <-end:
+			s.recordRests(ctx)
+			return true
+		case <-s.gcScheduler.woken:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// startRound does nothing but call endTurn if the database has a round under way.
+func (s *Manager) startRound(ctx context.Context, a agenda, id base.DatabaseID, endTurn func()) {
+	w := s.gcScheduler.targets[id]
+	if w == nil {
+		w = &target{id: id, collector: gc.New(s.Env, id)}
+		s.gcScheduler.targets[id] = w
+	}
+	if !w.busy.CompareAndSwap(false, true) {
+		endTurn()
+		return
+	}
+	w.endTurn = endTurn
+	retention := a.state.Retention(id, s.Retention)
+	work := s.collectNamed
+	if _, named := a.state.Named(id); id == base.SystemDatabase {
+		work = s.collectSystem
+	} else if t, _ := a.state.Tombstone(id); !named {
+		work = func(ctx context.Context, w *target, p gc.Policy) (gc.Report, error) {
+			return s.collectTombstone(ctx, w, p, t)
+		}
+	}
+	open := func(ctx context.Context) (*db.DB, error) { return s.open(ctx, id) }
+	policy := gc.Policy{Retention: retention, Known: a.known, Grace: roundEvery(retention), Open: open, Gone: s.gone}
+	s.gcScheduler.workers.Go(func() {
+		defer w.busy.Store(false)
+		defer endTurn()
+		r, err := work(ctx, w, policy)
+		if errors.Is(err, base.ErrClosed) || r.Unfinished {
+			w.lookedAt = 0 // the work is half done, perhaps because it was closed for being idle
+		}
+		s.report(ctx, slog.Any("db", id), r, err)
+	})
 }
 
 func (s *Manager) report(ctx context.Context, subject slog.Attr, r gc.Report, err error) {
@@ -190,7 +254,7 @@ func (s *Manager) collectNamed(ctx context.Context, w *target, p gc.Policy) (gc.
 		if found {
 			err = cmp.Or(s.Clean(ctx, w.id), err)
 		}
-		failure = err
+		failure, w.untidy = err, found || err != nil
 	}
 	r, err := s.collect(ctx, w, p)
 	return r, cmp.Or(err, failure)
@@ -208,21 +272,26 @@ func (s *Manager) collect(ctx context.Context, w *target, p gc.Policy) (r gc.Rep
 		if !w.look(s.Env.Clock.Now(), p) {
 			return r, nil
 		}
-		if wanted, err := w.collector.Wanted(ctx, p); !wanted || err != nil {
+		if wanted, err := w.collector.Wanted(ctx, p); err != nil || !wanted && w.untidy {
 			return r, err
+		} else if !wanted {
+			return r, s.planRest(ctx, w, p)
 		}
 	}
-	if s.System.Last().IsDropped(w.id) {
-		select {
-		case s.gcScheduler.collecting <- struct{}{}:
-		default: // It does not wait, since its retention might be raised meanwhile.
-			w.postponed = true
-			return r, nil
-		}
-		defer func() {
-			s.Host.ReleaseNameless(s.System.Last(), w.id)
-			<-s.gcScheduler.collecting
-		}()
+	w.endTurn()
+	turns, dropped := s.gcScheduler.reopening, s.System.Last().IsDropped(w.id)
+	if dropped {
+		turns = s.gcScheduler.collecting
+	}
+	select {
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
+	default: // It does not wait, since its retention might be raised meanwhile.
+		w.postponed = true
+		return r, nil
+	}
+	if dropped {
+		defer func() { s.Host.ReleaseNameless(s.System.Last(), w.id) }()
 	}
 	d, err := p.Open(ctx)
 	if err != nil {
@@ -257,16 +326,22 @@ func (s *Manager) collectTombstone(ctx context.Context, w *target, p gc.Policy, 
 		w.lookedAt = 0
 		return r, s.advance(ctx, t, system.Expired, s.now())
 	}
+	w.endTurn()
 	if r, err = w.collector.Erase(ctx, p); err != nil {
 		return r, err
 	}
 	return r, s.System.Apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Configure: map[base.DatabaseID]system.Settings{t.ID: {}}})
 }
 
+// retentionEnd counts from when the drop ended, since commits may have gone on until then.
+func retentionEnd(t system.Tombstone, retention time.Duration) base.Timestamp {
+	return base.TimestampOf(max(t.Dropped, t.Until).Time().Add(retention))
+}
+
 // retentionIsOver reports whether it had ended by when it was read, since it may have been raised after that.
 // That goes by the local clock, which costs nothing, so it then checks the time that the collector trusts.
 func (s *Manager) retentionIsOver(ctx context.Context, w *target, p gc.Policy, t system.Tombstone) (bool, error) {
-	end := base.TimestampOf(max(t.Dropped, t.Until).Time().Add(p.Retention)) // commits may have gone on until the drop ended
+	end := retentionEnd(t, p.Retention)
 	if p.Known <= end {
 		return false, nil
 	}
@@ -285,6 +360,7 @@ func (s *Manager) remove(ctx context.Context, w *target, p gc.Policy, t system.T
 			return r, err
 		}
 	}
+	w.endTurn()
 	purged, r, err := s.dismantle(ctx, w, p)
 	if !purged {
 		return r, err
@@ -329,14 +405,11 @@ func (s *Manager) gone(ctx context.Context, pinning []base.DatabaseID) ([]base.D
 	if err != nil {
 		return nil, err
 	}
-	exists := make(map[base.DatabaseID]bool)
-	for _, d := range state.Databases() {
-		exists[d.ID] = true
-	}
-	for _, t := range state.Tombstones() {
-		exists[t.ID] = t.Stage != system.Erased
-	}
-	return slices.DeleteFunc(pinning, func(id base.DatabaseID) bool { return exists[id] }), nil
+	return slices.DeleteFunc(pinning, func(id base.DatabaseID) bool {
+		_, named := state.Named(id)
+		t, buried := state.Tombstone(id)
+		return named || buried && t.Stage != system.Erased
+	}), nil
 }
 
 // advance moves a tombstone on, for good, if it is still as it was read.

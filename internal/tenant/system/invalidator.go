@@ -71,7 +71,7 @@ func (v *Invalidator) Apply(ctx context.Context, change Change) error {
 		v.removeOlder(ctx, r, change.Finalise)
 		err = r.local.Apply(ctx, change)
 	}
-	if err != nil {
+	if err != nil || change.isAdvice() {
 		return err
 	}
 	limit := CopyLife

@@ -21,6 +21,7 @@ import (
 //	'f' | folded name | 0 | turn uint64   Former, as JSON
 //	'g' | name           a global variable's value, as text
 //	'h'                  header, as JSON
+//	'i' | id             Rest, as JSON
 //	'l' | version uint64 | key   empty: that version wrote that key
 //	'n' | folded name    Database, as JSON
 //	'r' | Reader         empty
@@ -33,6 +34,7 @@ const (
 	formerTag        = 'f'
 	globalTag        = 'g'
 	headerTag        = 'h'
+	restTag          = 'i'
 	logTag           = 'l'
 	nameTag          = 'n'
 	readerTag        = 'r'
@@ -110,7 +112,7 @@ func (l Local) apply(ctx context.Context, change Change, permit txn.Permit) erro
 	return l.run(ctx, opts, func(t *txn.Txn) error {
 		w := &writer{txn: t}
 		// The header comes last. Every change locks it, and the other parts may have to wait for pages.
-		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyHeader} {
+		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyRests, applyHeader} {
 			if err := part(ctx, w, change); err != nil {
 				return err
 			}

@@ -24,6 +24,7 @@ type State struct {
 	tombstones table[Tombstone] // by ID, and by Fold(name)
 	formers    table[Former]    // by Fold(name) and Turn, and by ID
 	settings   table[Settings]  // by ID; those that pipeline hot rows are indexed
+	rests      table[Rest]      // by ID
 }
 
 func idPart(id base.DatabaseID) string { return string(id[:]) }
@@ -83,7 +84,7 @@ func (s *State) WithSystem() map[string]Database {
 func (s *State) clone() *State {
 	next := &State{
 		Version: s.Version, Cluster: s.Cluster, Globals: map[string]string{}, Finalised: s.Finalised, Forgotten: s.Forgotten,
-		Accounts: s.Accounts, names: s.names.clone(), tombstones: s.tombstones.clone(), formers: s.formers.clone(), settings: s.settings.clone(),
+		Accounts: s.Accounts, names: s.names.clone(), tombstones: s.tombstones.clone(), formers: s.formers.clone(), settings: s.settings.clone(), rests: s.rests.clone(),
 	}
 	next.Accounts.rows = s.Accounts.tree().Copy()
 	maps.Copy(next.Globals, s.Globals)
@@ -131,6 +132,8 @@ func (s *State) applyRow(row Row) (err error) {
 		err = s.names.apply(row, func(key string, d Database) string { return idPart(d.ID) + key })
 	case tombstoneTag:
 		err = s.tombstones.apply(row, func(key string, t Tombstone) string { return namePart(t.Name) + key })
+	case restTag:
+		err = s.rests.apply(row, func(string, Rest) string { return "" })
 	case settingsTag:
 		err = s.settings.apply(row, func(key string, settings Settings) string {
 			if settings.HotRows.Level().Policy().Pipelined {

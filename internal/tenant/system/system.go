@@ -127,6 +127,8 @@ type Change struct {
 	AccountRows []Row  `json:"accountRows,omitempty"`
 	// Accounts replaces Accounts.Data. Its Version must be the next one.
 	Accounts *Accounts `json:"accounts"`
+	// Rests are a change of their own: see Cache.RecordRests.
+	Rests map[base.DatabaseID]Rest `json:"rests,omitempty"`
 	// Forgotten raises State.Forgotten.
 	Forgotten base.Timestamp `json:"forgotten,omitempty"`
 	// Finalise raises the cluster version. Every listed reader must support it.
