@@ -154,9 +154,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.Node = hosting.New(cfg.Node)
 	c.Standbys = standby.NewSet(c.running, standby.Config{Env: env, Options: cfg.Node.Options, Node: c.Node, Peers: c.Peers, Owner: c.Locate})
 	c.arbiter = &takeover.Arbiter{Node: c.Node, Env: env}
-	c.System = system.NewCache(sharedSystem{c}, env.Clock)
-	c.System.Drive(env.Version)
-	c.invalidator = &system.Invalidator{Opener: c, Clock: env.Clock, Audience: sharedSystem{c}, Pin: c.System.Pin}
+	c.joinSystem()
 	c.workers.Go(func() { c.start.run(c.running, c.Directory, c.self, cfg.ReportEvery) })
 	c.serveTakeovers()
 	c.serveMoves()

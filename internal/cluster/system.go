@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -21,7 +22,8 @@ const (
 	applySystem rpc.Method[system.Change, bool]          = "system.apply/2"
 	putBarrier  rpc.Method[base.DatabaseID, txn.Barrier] = "system.mark/1"
 	// systemChanged is answered once a node will no longer act on an earlier state.
-	systemChanged rpc.Method[changeNotice, struct{}] = "system.changed/1"
+	systemChanged rpc.Method[changeNotice, struct{}]   = "system.changed/1"
+	extendSystem  rpc.Method[system.Version, struct{}] = "system.extend/1"
 	// farewell says that the caller has given up its copy for good.
 	farewell rpc.Method[struct{}, struct{}] = "system.farewell/1"
 )
@@ -34,7 +36,29 @@ type changeNotice struct {
 
 // sharedSystem is the system.Store of every node. The system database has one
 // owner like any other, and the rest call that.
-type sharedSystem struct{ c *Cluster }
+type sharedSystem struct {
+	c        *Cluster
+	lastRead *atomic.Value // the rpc.ID of the last owner to answer
+}
+
+// joinSystem gives this node its copy, and its part for when it is the owner.
+func (c *Cluster) joinSystem() {
+	s := sharedSystem{c, new(atomic.Value)}
+	c.System = system.NewCache(s, c.env.Clock)
+	c.System.Drive(c.env.Version)
+	c.System.ExtendWith(s.extend)
+	c.invalidator = &system.Invalidator{Opener: c, Clock: c.env.Clock, Audience: s, Pin: c.System.Pin}
+}
+
+// extend is a system.Extender. The directory may name another owner, which cannot open the database.
+func (s sharedSystem) extend(ctx context.Context, held system.Version) error {
+	owner := s.lastRead.Load().(rpc.ID)
+	if owner == s.c.self {
+		return s.c.invalidator.Extend(ctx, system.Reader(owner), held)
+	}
+	_, err := extendSystem.Call(ctx, s.c.Peers, owner, held)
+	return err
+}
 
 func (s sharedSystem) Read(ctx context.Context, from system.Position) (delta *system.Delta, err error) {
 	c := s.c
@@ -48,6 +72,9 @@ func (s sharedSystem) Read(ctx context.Context, from system.Position) (delta *sy
 			var whole *system.Whole
 			whole, err = readWhole.Call(ctx, c.Peers, at, from.Complete())
 			delta = whole.Delta()
+		}
+		if err == nil {
+			s.lastRead.Store(at)
 		}
 		return repeatable(err)
 	})
@@ -112,6 +139,9 @@ func (c *Cluster) serveSystem() {
 	readSystem.Serve(c.Peers, c.readSystem)
 	readWhole.Serve(c.Peers, func(ctx context.Context, reader rpc.ID, since system.Version) (*system.Whole, error) {
 		return c.invalidator.ReadWhole(ctx, system.Reader(reader), since)
+	})
+	extendSystem.Serve(c.Peers, func(ctx context.Context, reader rpc.ID, held system.Version) (struct{}, error) {
+		return struct{}{}, c.invalidator.Extend(ctx, system.Reader(reader), held)
 	})
 	applySystem.Serve(c.Peers, c.applySystem)
 	putBarrier.Serve(c.Peers, c.putBarrier)

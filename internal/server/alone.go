@@ -34,6 +34,7 @@ func (p *Process) standAlone(cfg hosting.Config) {
 	store.AfterBarrier = func(id base.DatabaseID) { p.node.ReleaseNameless(p.system.Last(), id) }
 	p.host, p.system = p.node, system.NewCache(store, cfg.Env.Clock)
 	p.system.Drive(cfg.Env.Version)
+	p.system.ExtendWith(store.Extend)
 	p.onClose(func() {
 		p.system.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), system.FarewellLimit)

@@ -27,6 +27,11 @@ func (a Alone) Read(ctx context.Context, at Position) (*Delta, error) {
 	return a.Invalidator.Read(ctx, a.self, at)
 }
 
+// Extend is an Extender.
+func (a Alone) Extend(ctx context.Context, held Version) error {
+	return a.Invalidator.Extend(ctx, a.self, held)
+}
+
 // Barrier implements Store.
 func (a Alone) Barrier(ctx context.Context, id base.DatabaseID) (txn.Barrier, error) {
 	if a.AfterBarrier != nil {

@@ -36,6 +36,9 @@ type Cache struct {
 	pinner   atomic.Pointer[Pinner]
 	granted  atomic.Pointer[Granted]
 
+	extender   Extender      // may be nil
+	extendTurn chan struct{} // holds a token while it is being asked
+
 	closed     context.Context
 	close      context.CancelFunc
 	refreshing atomic.Bool
@@ -45,14 +48,17 @@ type Cache struct {
 
 type reading struct {
 	state  *State
-	asked  clock.Instant // the state was current at some moment after this
-	number uint64        // which Read this was
-	leaps  uint64        // clock.Leaps before it began; after another, its age is unknown
+	asked  moment // the state was current at some moment after this
+	number uint64 // which Read this was
+}
+
+func (c *Cache) usable(r *reading, now moment) bool {
+	return r.asked.within(MaxAge, now) && r.number > c.retired.Load()
 }
 
 // NewCache returns a cache that is filled on first use.
 func NewCache(store Store, clock clock.Clock) *Cache {
-	c := &Cache{store: store, clock: clock, turn: make(chan struct{}, 1), gate: new(version.Gate)}
+	c := &Cache{store: store, clock: clock, turn: make(chan struct{}, 1), extendTurn: make(chan struct{}, 1), gate: new(version.Gate)}
 	c.closed, c.close = context.WithCancel(context.Background())
 	c.current.Store(&reading{state: &State{}})
 	return c
@@ -69,12 +75,11 @@ func (c *Cache) Get(ctx context.Context) (*State, error) {
 	if c.closed.Err() != nil {
 		return nil, base.ErrClosed
 	}
-	r := c.current.Load()
-	age := c.clock.Now().Sub(r.asked)
-	if age >= MaxAge || r.leaps != clock.Leaps(c.clock) || r.number <= c.retired.Load() {
-		return c.Refresh(ctx)
+	r, now := c.current.Load(), momentOf(c.clock)
+	if !c.usable(r, now) {
+		return c.renew(ctx)
 	}
-	if age >= refreshAge && c.refreshing.CompareAndSwap(false, true) {
+	if !r.asked.within(refreshAge, now) && c.refreshing.CompareAndSwap(false, true) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.closed.Err() == nil {
@@ -92,7 +97,7 @@ func (c *Cache) Last() *State { return c.current.Load().state }
 
 func (c *Cache) refreshAhead() {
 	defer c.refreshing.Store(false)
-	if _, err := c.Refresh(c.closed); err != nil {
+	if _, err := c.renew(c.closed); err != nil {
 		// Get reports a failure that lasts. Until then, pace the attempts.
 		clock.Sleep(c.closed, time.Second)
 	}
@@ -124,7 +129,7 @@ func (c *Cache) readInTurn(ctx context.Context) (*State, error) {
 		if last.number > max(begun, c.retired.Load()) {
 			return last.state, nil
 		}
-		next := &reading{leaps: clock.Leaps(c.clock), asked: c.clock.Now(), number: c.reads.Add(1)}
+		next := &reading{asked: momentOf(c.clock), number: c.reads.Add(1)}
 		state, err := c.follower.Advance(ctx, c.store.Read)
 		c.shutOut.Store(errors.Is(err, version.ErrIncompatible))
 		if err != nil {

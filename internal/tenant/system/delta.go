@@ -162,8 +162,9 @@ func logKey(version Version, key []byte) []byte {
 
 // writer is the transaction of a change. It remembers what to log.
 type writer struct {
-	txn  *txn.Txn
-	keys [][]byte
+	txn     *txn.Txn
+	keys    [][]byte
+	version Version // that the change makes
 }
 
 // set deletes the row if the value is nil.
@@ -192,14 +193,14 @@ func (w *writer) swap(ctx context.Context, key []byte, old, new kv.Value) error 
 	return w.set(ctx, key, new)
 }
 
-func (w *writer) log(ctx context.Context, version Version) error {
+func (w *writer) log(ctx context.Context) error {
 	for _, key := range w.keys {
-		if err := w.txn.Put(ctx, logKey(version, key), kv.NewValue(nil)); err != nil {
+		if err := w.txn.Put(ctx, logKey(w.version, key), kv.NewValue(nil)); err != nil {
 			return err
 		}
 	}
-	if version <= loggedVersions || version%trimEvery != 0 {
+	if w.version <= loggedVersions || w.version%trimEvery != 0 {
 		return nil
 	}
-	return w.txn.Clear(ctx, kv.Span{Start: []byte{logTag}, End: logKey(version-loggedVersions, nil)})
+	return w.txn.Clear(ctx, kv.Span{Start: []byte{logTag}, End: logKey(w.version-loggedVersions, nil)})
 }

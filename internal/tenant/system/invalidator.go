@@ -68,6 +68,9 @@ func (v *Invalidator) Read(ctx context.Context, reader Reader, at Position) (*De
 func (v *Invalidator) Apply(ctx context.Context, change Change) error {
 	r, err := v.open(ctx)
 	if err == nil {
+		err = r.awaitFence(ctx)
+	}
+	if err == nil {
 		v.removeOlder(ctx, r, change.Finalise)
 		err = r.local.Apply(ctx, change)
 	}
@@ -120,7 +123,7 @@ func (v *Invalidator) open(ctx context.Context) (*readerList, error) {
 		return r, nil
 	}
 	r := &readerList{manager: manager, clock: v.Clock, listing: semaphore.NewWeighted(wholeListing), lastRead: map[Reader]clock.Instant{}}
-	r.local = Local{Opener: r, Pin: v.Pin}
+	r.local, r.fallback = Local{Opener: r, Pin: v.Pin, trying: r.require}, newFallbackLease(manager.DB().Log().Store, v.Clock)
 	listed, err := r.local.readers(ctx)
 	if err != nil {
 		return nil, err
@@ -140,20 +143,23 @@ func (v *Invalidator) adopt(manager *txn.Manager, offered *readerList) *readerLi
 	}
 	if offered != nil && manager.DB().Err() == nil {
 		v.readerList = offered
+		go offered.takeFallback()
 	}
 	return offered
 }
 
 // readerList is the list of readers, for as long as the system database stays open here.
 type readerList struct {
-	manager *txn.Manager
-	local   Local
-	clock   clock.Clock
+	manager  *txn.Manager
+	local    Local
+	fallback *fallbackLease
+	clock    clock.Clock
 	// listing is shared by those who add to the list, and taken whole to remove one who may come back.
 	listing *semaphore.Weighted
 
 	mu       sync.Mutex
 	lastRead map[Reader]clock.Instant // or when the database was opened
+	required Version                  // see require
 }
 
 const wholeListing = 1 << 20
@@ -169,8 +175,7 @@ func (r *readerList) enrol(ctx context.Context, reader Reader) error {
 	}
 	defer r.listing.Release(1)
 	if !r.has(reader) {
-		ended := r.find(func(other Reader, _ time.Duration) bool { return reader.supersedes(other) })
-		r.forget(ended)
+		ended := r.forget(func(other Reader, _ time.Duration) bool { return reader.supersedes(other) })
 		if err := r.local.editReaders(ctx, reader, ended); err != nil {
 			return err
 		}
@@ -187,14 +192,21 @@ func (r *readerList) remove(ctx context.Context, due func(reader Reader, age tim
 		return
 	}
 	defer r.listing.Release(wholeListing)
-	struck := r.find(due)
-	r.forget(struck)
-	r.local.editReaders(ctx, "", struck)
+	r.local.editReaders(ctx, "", r.forget(due))
 }
 
-func (r *readerList) find(matches func(reader Reader, age time.Duration) bool) (found []Reader) {
-	now := r.clock.Now()
-	for reader, read := range r.all() {
+func (r *readerList) find(matches func(reader Reader, age time.Duration) bool) []Reader {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.findLocked(matches)
+}
+
+func (r *readerList) findLocked(matches func(reader Reader, age time.Duration) bool) (found []Reader) {
+	now, fenced := r.clock.Now(), r.hasFenced()
+	for reader, read := range r.lastRead {
+		if !fenced {
+			read = now
+		}
 		if matches(reader, now.Sub(read)) {
 			found = append(found, reader)
 		}
@@ -202,12 +214,26 @@ func (r *readerList) find(matches func(reader Reader, age time.Duration) bool) (
 	return found
 }
 
-func (r *readerList) forget(readers []Reader) {
+// forget takes those that it finds off the list in memory.
+func (r *readerList) forget(matches func(reader Reader, age time.Duration) bool) []Reader {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, reader := range readers {
+	found := r.findLocked(matches)
+	for _, reader := range found {
 		delete(r.lastRead, reader)
 	}
+	return found
+}
+
+// touch counts a reader's copy as read now. It returns false if the reader is not on the list.
+func (r *readerList) touch(reader Reader) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, listed := r.lastRead[reader]
+	if listed {
+		r.lastRead[reader] = r.clock.Now()
+	}
+	return listed
 }
 
 func (r *readerList) has(reader Reader) bool {

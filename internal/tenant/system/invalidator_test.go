@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -20,7 +21,7 @@ import (
 // succession is nodes in no cluster, each of which takes the system database from the last.
 type succession struct {
 	t      *testing.T
-	bucket *simstore.Memory
+	bucket objstore.Bucket
 }
 
 func runSuccession(t *testing.T, test func(*testing.T, succession)) {

@@ -82,6 +82,8 @@ type Opener interface {
 type Local struct {
 	Opener Opener
 	Pin    Pinner // needed only for a Change that has NamedLocks
+
+	trying func(Version) // if it is not nil, it hears of each version before that can commit
 }
 
 // Read implements Store.
@@ -117,7 +119,11 @@ func (l Local) apply(ctx context.Context, change Change, permit txn.Permit) erro
 				return err
 			}
 		}
-		return change.checkDates(t.Wall())
+		err := change.checkDates(t.Wall())
+		if err == nil && l.trying != nil && !change.isAdvice() {
+			l.trying(w.version)
+		}
+		return err
 	})
 }
 
@@ -139,13 +145,13 @@ func applyHeader(ctx context.Context, w *writer, change Change) error {
 	if h.Version++; change.changesAccounts() {
 		h.Accounts++
 	}
-	h.Forgotten = max(h.Forgotten, change.Forgotten)
+	w.version, h.Forgotten = h.Version, max(h.Forgotten, change.Forgotten)
 	if err := w.set(ctx, []byte{headerTag}, encode(h)); err != nil {
 		return err
 	} else if change.Accounts != nil {
 		return change.Accounts.writeWhole(ctx, w.txn)
 	}
-	return w.log(ctx, h.Version)
+	return w.log(ctx)
 }
 
 // Barrier implements Store, for the databases that this node can open.
