@@ -45,7 +45,8 @@ func (s *Manager) recordRests(ctx context.Context) {
 	clear(pending.rests)
 	pending.mu.Unlock()
 	for _, id := range s.Host.Held() {
-		if delete(rests, id); state.Rest(id) != (system.Rest{}) {
+		delete(rests, id)
+		if state.Rest(id) != (system.Rest{}) {
 			rests[id] = system.Rest{}
 		}
 	}

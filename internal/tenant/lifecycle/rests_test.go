@@ -110,7 +110,8 @@ func TestHistoryExpiresOnTimeThoughNobodyHeardThatARestWasBroken(t *testing.T) {
 		time.Sleep(retention / 8)
 		wasResting := resting()
 		r.open("shop")
-		if time.Sleep(50 * time.Second); !wasResting || resting() {
+		time.Sleep(50 * time.Second)
+		if !wasResting || resting() {
 			r.t.Fatalf("it rested while closed: %v; and while open: %v", wasResting, resting())
 		}
 		time.Sleep(retention / 8)
@@ -124,7 +125,8 @@ func TestHistoryExpiresOnTimeThoughNobodyHeardThatARestWasBroken(t *testing.T) {
 		upload.Release()
 		r.say("shop", "in place of the image")
 		r.stop()
-		if r = start(); !resting() {
+		r = start()
+		if !resting() {
 			r.t.Fatal("the rest has been ended after all")
 		}
 		time.Sleep(retention + retention/3)

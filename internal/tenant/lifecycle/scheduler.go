@@ -112,7 +112,8 @@ func (s *Manager) runScheduler(ctx context.Context) {
 	for every := roundEvery(s.Retention); s.workThrough(ctx, current, every); {
 		known := s.now()
 		state, err := s.System.Refresh(ctx)
-		if current = (agenda{}); err != nil {
+		current = (agenda{})
+		if err != nil {
 			continue
 		}
 		every = roundEvery(state.ClusterRetention(s.Retention))
@@ -205,9 +206,11 @@ func (s *Manager) startRound(ctx context.Context, a agenda, id base.DatabaseID, 
 	w.endTurn = endTurn
 	retention := a.state.Retention(id, s.Retention)
 	work := s.collectNamed
-	if _, named := a.state.Named(id); id == base.SystemDatabase {
+	_, named := a.state.Named(id)
+	t, _ := a.state.Tombstone(id)
+	if id == base.SystemDatabase {
 		work = s.collectSystem
-	} else if t, _ := a.state.Tombstone(id); !named {
+	} else if !named {
 		work = func(ctx context.Context, w *target, p gc.Policy) (gc.Report, error) {
 			return s.collectTombstone(ctx, w, p, t)
 		}

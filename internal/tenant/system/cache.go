@@ -138,7 +138,8 @@ func (c *Cache) readInTurn(ctx context.Context) (*State, error) {
 		if state.Accounts.Received == 0 {
 			state.Accounts.Received = base.TimestampOf(c.clock.Wall())
 		}
-		if next.state = state; state.Version > 0 {
+		next.state = state
+		if state.Version > 0 {
 			c.gate.Raise(state.ClusterVersion())
 		}
 		c.current.Store(next)

@@ -136,7 +136,8 @@ func readLogged(ctx context.Context, t *txn.Txn, reached, current Version) (*Del
 			delta.Next = &Position{Version: reached}
 			return delta, nil
 		}
-		if reached = version; sent[string(key)] {
+		reached = version
+		if sent[string(key)] {
 			continue
 		}
 		value, err := t.Get(ctx, key, txn.Access{})

@@ -70,7 +70,8 @@ func TestANodeThatReadsDuringChangesGetsExactlyOneVersion(t *testing.T) {
 			got, err := follower.Advance(t.Context(), func(ctx context.Context, at system.Position) (*system.Delta, error) {
 				delta, err := store.Read(ctx, at)
 				if delta != nil && delta.Next != nil {
-					if change(3); delta.Next.From != nil {
+					change(3)
+					if delta.Next.From != nil {
 						copyPages++
 					} else if at.From == nil {
 						deltaPages++
@@ -135,7 +136,8 @@ func TestChangesShareNoticesButNoneThatWasSentBeforeThem(t *testing.T) {
 				}
 			})
 		}
-		if changes.Wait(); node.told.Load() > 5 {
+		changes.Wait()
+		if node.told.Load() > 5 {
 			t.Errorf("three seconds of changes took %d notices", node.told.Load())
 		}
 	})

@@ -92,7 +92,10 @@ func (l *fallbackLease) take(ctx context.Context) error {
 		}
 		if err != nil && !errors.Is(err, objstore.ErrExists) {
 			clock.Sleep(ctx, time.Second)
-		} else if l.next++; err == nil {
+			continue
+		}
+		l.next++
+		if err == nil {
 			return nil
 		}
 	}
@@ -113,7 +116,8 @@ func (l *fallbackLease) prove(ctx context.Context) error {
 			l.asked = momentOf(l.clock)
 		}
 		err := l.create(ctx)
-		if l.lost = errors.Is(err, objstore.ErrExists); err != nil {
+		l.lost = errors.Is(err, objstore.ErrExists)
+		if err != nil {
 			return err
 		}
 		l.next, l.proven, l.asked = l.next+1, l.asked, moment{}
@@ -231,7 +235,8 @@ func (c *Cache) renew(ctx context.Context) (*State, error) {
 		settled()
 	}
 	losePatience()
-	if extending.Wait(); err != nil && extended != nil {
+	extending.Wait()
+	if err != nil && extended != nil {
 		return extended, nil
 	}
 	return state, err

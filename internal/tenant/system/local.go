@@ -142,7 +142,8 @@ func applyHeader(ctx context.Context, w *writer, change Change) error {
 	if change.AccountsSeen != 0 && change.AccountsSeen != h.Accounts || change.Accounts != nil && change.Accounts.Version != h.Accounts+1 {
 		return ErrStale
 	}
-	if h.Version++; change.changesAccounts() {
+	h.Version++
+	if change.changesAccounts() {
 		h.Accounts++
 	}
 	w.version, h.Forgotten = h.Version, max(h.Forgotten, change.Forgotten)

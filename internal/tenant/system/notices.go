@@ -34,7 +34,8 @@ func (ns *notices) tell(ctx context.Context, audience Audience, to addressee) bo
 	defer func() {
 		ns.mu.Lock()
 		defer ns.mu.Unlock()
-		if n.waiters--; n.waiters == 0 {
+		n.waiters--
+		if n.waiters == 0 {
 			n.closed = true
 			n.cancel()
 		}

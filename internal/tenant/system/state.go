@@ -115,11 +115,13 @@ func (s *State) applyRow(row Row) (err error) {
 	case wholeAccountsTag:
 		s.Accounts.Data = append(s.Accounts.Data, row.Value...)
 	case clusterTag:
-		if s.Cluster = (ClusterSettings{}); !row.Deleted {
+		s.Cluster = (ClusterSettings{})
+		if !row.Deleted {
 			err = json.Unmarshal(row.Value, &s.Cluster)
 		}
 	case globalTag:
-		if delete(s.Globals, string(row.Key[1:])); !row.Deleted {
+		delete(s.Globals, string(row.Key[1:]))
+		if !row.Deleted {
 			s.Globals[string(row.Key[1:])] = string(row.Value)
 		}
 	case headerTag:
