@@ -65,7 +65,7 @@ func onDatedStore(t *testing.T, test func(reads *tenantReads, start func() *rig)
 	synctest.Test(t, func(t *testing.T) {
 		store := simstore.New(simstore.NewMemory(), 1)
 		t.Cleanup(store.Close)
-		store.SetFaults(simstore.Faults{Latency: simstore.Typical().Latency})
+		store.SetFaults(simstore.Faults{Latency: simstore.Delay{Min: 50 * time.Millisecond, Max: 50 * time.Millisecond}}) // so that no read is hedged
 		reads := &tenantReads{Bucket: simstore.Dated{Bucket: store.Bucket("node"), Now: time.Now}}
 		test(reads, func() *rig {
 			cfg := dbtest.NewEnv(t, reads).EnvConfig
