@@ -11,6 +11,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/layout"
@@ -31,7 +33,8 @@ func readStore(ctx context.Context, url string, work func(*db.Env) error) error 
 		return err
 	}
 	defer pages.Close()
-	return work(db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{}), Cache: pages}))
+	itsBackups := func(context.Context, string) (objstore.Bucket, error) { return bucket, nil }
+	return work(db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{}), Cache: pages, OpenStore: itsBackups}))
 }
 
 func newCheckCommand() *cobra.Command {
@@ -39,7 +42,7 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check DB --store URL",
 		Short: "Verify a database and its history, from the store alone",
 		Long: `Verify a database and its history. It needs no node and changes nothing, so it is safe beside a
-live one. DB is a name or an ID.
+live one. DB is a name or an ID. The store may also be one that has its backup.
 
 It reads every object that the database, a restore or a branch of it could need, and verifies
 checksums, the order of the trees, the ledger's accounts, indexes against rows, and that the log
@@ -69,19 +72,14 @@ the same command goes on from where it was.`,
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return readStore(cmd.Context(), *store, func(env *db.Env) error {
-			id, err := check.Find(cmd.Context(), env, args[0])
+			backups, err := env.Stores.At(cmd.Context(), *store)
 			if err != nil {
 				return err
 			}
 			stop := showProgress(cmd, func(context.Context) string {
-				return fmt.Sprintf("read %s so far", humanize.IBytes(uint64(env.Store.Stats().BytesRead)))
+				return fmt.Sprintf("read %s so far", humanize.IBytes(uint64(env.Store.Stats().BytesRead+backups.Backups.Stats().BytesRead)))
 			})
-			var report check.Report
-			if *resume == "" {
-				report, err = check.Run(cmd.Context(), env, id, *deep)
-			} else {
-				report, err = check.Resume(cmd.Context(), env, id, *deep, *resume)
-			}
+			report, err := checkNamed(cmd.Context(), env, backups, args[0], *deep, *resume)
 			stop()
 			if err == nil {
 				err = printResult(cmd, *asJSON, report, describeCheck(report))
@@ -95,10 +93,36 @@ the same command goes on from where it was.`,
 	return cmd
 }
 
+// checkNamed checks a database or, if the store has none of that name, its backup.
+func checkNamed(ctx context.Context, env *db.Env, store *backup.Store, name string, deep bool, resume string) (check.Report, error) {
+	backups, err := store.Find(ctx, name)
+	if err != nil {
+		return check.Report{}, err
+	}
+	id, err := check.Find(ctx, env, name)
+	if err == nil && len(backups) > 0 { // an ID is found anywhere
+		_, err = manifest.Peek(ctx, env.Store, id, 1)
+	}
+	switch {
+	case err == nil && resume != "":
+		return check.Resume(ctx, env, id, deep, resume)
+	case err == nil:
+		return check.Run(ctx, env, id, deep)
+	case len(backups) == 0 || base.IsCorruption(err):
+		return check.Report{}, err
+	case resume != "":
+		return check.Report{}, usageError("the check of a backup cannot be resumed")
+	}
+	return check.RunBackup(ctx, env, store, backups[len(backups)-1], deep)
+}
+
 func describeCheck(r check.Report) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "database %v, manifest %d, up to commit %d at %v\n", r.DB, r.Manifest, r.Last.Seq, r.Last.Time)
 	fmt.Fprintf(&text, "%d tables, %d rows, %d index entries; %d checkpoints kept, %d pins\n", r.Tables, r.Rows, r.Entries, r.Checkpoints, r.Pins)
+	if r.Periods != nil {
+		fmt.Fprintf(&text, "it is a backup, and holds %v\n", r.Periods)
+	}
 	if r.ResumedParts > 0 {
 		fmt.Fprintf(&text, "%d parts of the work had been done by earlier runs\n", r.ResumedParts)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/btree"
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -31,7 +32,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	p := printer{out, contents}
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
-		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VNUM": p.reservation,
+		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VNUM": p.reservation, "VBAK": p.backupLink,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
@@ -63,6 +64,14 @@ func (p printer) manifest(object []byte) error {
 	p.line("checkpoint %d holds commit %d of %v; archives reach commit %d of %v", m.Checkpoint.Number,
 		m.Checkpoint.Commit.Seq, m.Checkpoint.Commit.Time, m.Archived.Seq, m.Archived.Time)
 	return p.json(m)
+}
+
+func (p printer) backupLink(object []byte) error {
+	body, err := backup.Format.Open(object)
+	if err != nil {
+		return err
+	}
+	return p.json(json.RawMessage(body))
 }
 
 func (p printer) json(value any) error {
