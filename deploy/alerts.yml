@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "A checkpoint on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
 
+      - alert: VarveBackupBehind
+        expr: varve_backup_lag_seconds > 30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
+
       - alert: VarveStoreThrottling
         expr: rate(varve_store_throttles_total[5m]) > 1 and rate(varve_store_throttles_total[5m]) / sum without (kind) (rate(varve_store_requests_total[5m])) > 0.05
         for: 15m

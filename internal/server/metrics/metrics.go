@@ -55,7 +55,8 @@ func (m *Monitor) collectTotals(s Series) []*txn.Manager {
 		commits uint64
 	}
 	var candidates []candidate
-	var longestLag time.Duration
+	var longestLag, longestBackupLag time.Duration
+	recovering := 0
 	m.mu.Lock()
 	waits, replaced := m.waits, m.replaced
 	for id, manager := range m.cfg.Open() {
@@ -64,7 +65,12 @@ func (m *Monitor) collectTotals(s Series) []*txn.Manager {
 			c.commits, used = w.timeline.Last(CostOver).Waits.Commits.Total(), time.Since(w.used) < labelledFor
 		}
 		longestLag = max(longestLag, stats.CheckpointLag)
-		if used || stats.CheckpointLag > 0 || !stats.Warm {
+		backupLag := manager.DB().BackupLag()
+		longestBackupLag = max(longestBackupLag, backupLag)
+		if manager.DB().Fetching() != nil {
+			recovering++
+		}
+		if used || stats.CheckpointLag > 0 || backupLag > 0 || !stats.Warm {
 			candidates = append(candidates, c)
 		}
 	}
@@ -72,6 +78,8 @@ func (m *Monitor) collectTotals(s Series) []*txn.Manager {
 
 	s.waits(waits)
 	s.Gauge("checkpoint_lag_seconds", "The greatest checkpoint lag of any open database.", longestLag.Seconds())
+	s.Gauge("backup_lag_seconds", "The greatest backup lag of any open database.", longestBackupLag.Seconds())
+	s.Gauge("recovering_databases", "Open databases that still need the backup that they were recovered from.", float64(recovering))
 	s.Counter("replacements_total", "Times that another node took a database that was open here.", float64(replaced))
 	s.Gauge("unlabelled_databases", "Busy databases that have no series of their own, there being too many.", float64(max(0, len(candidates)-maxLabelled)))
 	slices.SortFunc(candidates, func(a, b candidate) int {
@@ -102,6 +110,7 @@ func (s Series) database(manager *txn.Manager) {
 	s.Gauge("commit_lead_seconds", "How far ahead commits are being dated, so that reads of busy rows need not wait. No commit is quicker.", d.Lead.Seconds())
 	s.Counter("commits_dated_ahead_total", "Commits that were dated ahead.", float64(d.DatedAhead))
 	s.Gauge("checkpoint_lag_seconds", "The age of the oldest commit that is in no checkpoint.", d.CheckpointLag.Seconds())
+	s.Gauge("backup_lag_seconds", "The age of a backup that should be following, if it lacks the last commit.", manager.DB().BackupLag().Seconds())
 	s.Gauge("memtable_bytes", "Memory held by commits that are in no checkpoint.", float64(d.MemtableBytes))
 	s.Gauge("epoch", "Rises each time that the database is opened, on any node.", float64(d.Epoch))
 	s.Flag("leased", "Whether the lease holds now. An idle database lets it lapse.", d.Leased)
