@@ -60,15 +60,17 @@ func startFeeds() {
 func (f *follower) user() string { return "follower_" + f.db }
 
 func (f *follower) follow() {
+	on := &Entry{Type: "feed", Kind: "turned on", DB: f.db}
 	for _, q := range []string{
 		"CREATE USER IF NOT EXISTS " + f.user() + " IDENTIFIED BY '" + password + "'",
 		"GRANT SELECT, REPLICATION SLAVE ON " + f.db + ".* TO " + f.user(),
 		"CALL varve.set_feed('" + f.db + "', 'on')", // which is refused until an upgrade is finalised
 	} {
-		for !stopped() && f.connected("root", func(s *session) error { return s.exec(q) }) != nil {
+		for on.Start = now(); !stopped() && f.connected("root", func(s *session) error { return s.exec(q) }) != nil; on.Start = now() {
 			rest(time.Second)
 		}
 	}
+	save(on)
 	for !stopped() && f.connected(f.user(), f.dump) != nil {
 		rest(time.Second)
 	}

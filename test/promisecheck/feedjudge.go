@@ -1,6 +1,16 @@
 package main
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
+
+// openAsItsFeedBegan says whether a transaction may have written without noting its rows, and so must be replayed or fail.
+func (v *verdict) openAsItsFeedBegan(e *Entry) bool {
+	return slices.ContainsFunc(v.all, func(on *Entry) bool {
+		return on.Kind == "turned on" && on.DB == e.DB && e.Start < on.End && e.End > on.Start
+	})
+}
 
 // feed judges what a follower was sent. The final log has been judged against what the writers were told, so
 // a feed that has just the rows of that log has every acknowledged commit, and none that was refused.

@@ -122,19 +122,15 @@ func (v *verdict) errors(e *Entry) {
 			v.fail("no 1317 without cause", e, "%s: %s", s.SQL, s.Reply)
 		case c == 50002 && e.Kind == "interrupted change" && !v.metFault(s) && !strings.HasPrefix(s.SQL, "CREATE DATABASE"):
 			v.fail("KILL QUERY leaves nothing in doubt", e, "%s: %s", s.SQL, s.Reply)
-		case c == 1213 && strings.Contains(s.Reply, "Too many transactions"):
-			if e.Unshed || s.SQL == "COMMIT" || e.Type == "probe" || neverShed.MatchString(e.Kind) {
-				v.fail("hot rows are shed only as described", e, "%s: %s", s.SQL, s.Reply)
-			}
-		case c == 1213 && neverConflicts.MatchString(e.Kind):
-			v.fail("no 1213 without cause: "+e.Kind, e, "%s: %s", s.SQL, s.Reply)
+		case c == 1213:
+			v.conflict(e, s)
 		case c == 1644 && strings.HasPrefix(s.SQL, "CALL falter"):
 		case c == 1298 && s.SQL == failedSet, c == 1062 && strings.Contains(s.SQL, "INTO orders"), c == 1094 && strings.HasPrefix(s.SQL, "KILL"):
 		case c > 50000 && c < 50005 && strings.Contains(s.Reply, "deadline"):
 			v.timeoutInAMove(e, s)
 		case c == 50002 && v.onlyMet(s, "move", "drain", "term", "slow-move") && !stoppedByAnotherCause(e, s):
 			v.fail("a planned move leaves nothing in doubt", e, "%s: %s", s.SQL, s.Reply)
-		case c == -1, c == 1205, c == 1213, c == 1317, c >= 50001 && c <= 50004:
+		case c == -1, c == 1205, c == 1317, c >= 50001 && c <= 50004:
 		case (c == 1049 || c == 3989) && strings.HasPrefix(e.DB, "shifty"):
 		case c == 1041 && (e.Type == "past" || e.Kind == "image" || e.Kind == "photo" || e.Kind == "timed"):
 		case e.Kind == "revisit" && (c == 1210 || c == 1041): // revisit itself judges the refusals of restores
@@ -149,6 +145,15 @@ func (v *verdict) errors(e *Entry) {
 		default:
 			v.fail(fmt.Sprintf("documented errors: %d %.70s", c, variable.ReplaceAllString(s.Reply[strings.Index(s.Reply, ":")+2:], "N")), e, "%s: %s", s.SQL, s.Reply)
 		}
+	}
+}
+
+func (v *verdict) conflict(e *Entry, s Step) {
+	shed := strings.Contains(s.Reply, "Too many transactions")
+	if shed && (e.Unshed || s.SQL == "COMMIT" || e.Type == "probe" || neverShed.MatchString(e.Kind)) {
+		v.fail("hot rows are shed only as described", e, "%s: %s", s.SQL, s.Reply)
+	} else if !shed && neverConflicts.MatchString(e.Kind) && !v.openAsItsFeedBegan(e) {
+		v.fail("no 1213 without cause: "+e.Kind, e, "%s: %s", s.SQL, s.Reply)
 	}
 }
 
