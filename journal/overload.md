@@ -111,10 +111,70 @@ In virtual time, 2,000 such statements delay a heartbeat by about 2 s if either 
 The work before a statement's first yield, such as planning, is still not paced. The crowd has been admitted, so none of it is refused.
 
 The same seed then left nothing in doubt in a move, but it still failed, on four cores that other tests were also using. After a takeover, some 1,200 admitted joins shared the cores for 105 s, and a move waited for them.
-The cure is probably to admit a statement again once its database has opened. Also, 417 statements had no reply in 150 s. The four that were printed were `CALL`s that commit, which suggests the convoy below. We have not traced them.
+Also, 417 statements had no reply in 150 s. [Both are traced below](#what-the-flooded-check-found).
 
 ## Waits for locks added up
 
 The promise checker, with `-overload 4000`, found 122 statements with no reply in 150 s. We suspected the new queue. But with the queue off there were 55, in a run of 17,707 commits against 430,463 on another build and other cores.
 The record showed a convoy of row locks, with 1205 coming after 50 s, after 100 s and later. A statement had the whole of `innodb_lock_wait_timeout` for its first lock, for [admission](admission.md), for that lock again, and after each restart.
-Waits for admission, and those of attempts that restart, now count against it. As in MySQL, a statement or `CALL` that needs several locks still has the timeout for each. The convoy itself is not cured.
+Waits for admission, and those of attempts that restart, now count against it. As in MySQL, a statement or `CALL` that needs several locks still has the timeout for each.
+
+## What the flooded check found
+
+`promisecheck -seed 9152707 -duration 70s -overload 4000 -faults none,kill,pause,move -tenants 4 -weather 0` failed for several causes. We ran it once for each build, with the same checker, on four cores.
+A seed does not repeat the timing, so these show the causes, and the figures in virtual time show what each change gains.
+
+| build | commits/s on the 60 crowded rows | unplanned takeovers | no reply in 150 s | verdict |
+|---|---|---|---|---|
+| before | about 20 | 2 | 0, as the takeovers cut every wait short | 2 commits in doubt in a planned move |
+| with the stacks, the locks' order, the timeout and the crowd | about 50 | 0 | 166 | hangs |
+| with the two changes for `CALL`s too | about 55 | 0 | 0; the longest took 107 s | every rule held |
+
+### A dump of the stacks caused the takeovers
+
+We expected a crowd again. But both takeovers began within a second of the checker's saving of the nodes' stacks, which it does when service is slow.
+For `/debug/pprof/goroutine?debug=2`, Go stops the process, and a node with 4,500 goroutines wrote 31 MB. An operator who looked into a stall would have done the same.
+Above 1,000 goroutines the page now gives the grouped profile, which stops nothing. It lacks each goroutine's time of waiting.
+
+### The convoy
+
+A transaction that had queued for one row went to the back of the next row's queue, and its own row's queue stood still meanwhile. So waits multiplied along each chain, while the cores were idle.
+[Admission](admission.md) did not help enough: autocommit statements need no ticket, and the others go on without one after their timeout.
+Every queue is now in the order of its owners' first requests, as in VATS, the eldest-first scheduling that MariaDB once had. To put all who hold locks first would starve those who hold none, so we did not build that.
+
+| in virtual time: two near rows of 60, held for 100 ms | by arrival | eldest first |
+|---|---|---|
+| 500 clients | 35 a second; the longest wait 133 s | 72 to 78; 31 to 37 s, in 20 runs |
+| 1,000 clients | 23; 213 s | 66; 50 s |
+
+The rows have room for 300 a second. The rest is lost because a first lock is granted when the second is not free, which no table can foresee.
+In the survey of rushes, with one seed, most steady rates rose by up to 8%, and the rest moved no more than they do from second to second. We did not time the main job again.
+
+A wait for admission also had the whole timeout again, after a wait for the first lock. It now has what is left.
+
+### A `CALL` never learnt from its conflicts
+
+We guessed that the convoy was the hang. With it eased, 164 `CALL`s still hung, and two moves behind them. The slow log showed three retries in 144 s.
+A `CALL` whose own transaction loses a conflict starts over in a new one, which knew nothing of the last. So each try queued 45 s for a ticket, and locked no more than before.
+That needs no overload: beside one busy row, a slow `CALL` failed with 1213 after 100 tries. The new transaction now inherits the count of restarts.
+
+A move waits for running `CALL`s, and under a standing backlog one was always waiting for a ticket. Such statements now get every other ticket. To exempt them would leave a load of `CALL`s with no admission control.
+The two changes were only run together. A backlog of nothing but `CALL`s can still hold up a move. A statement that starts again on a new owner has its timeouts again, which explains the 107 s.
+
+### The crowd is admitted again
+
+| option | verdict |
+|---|---|
+| Admit a statement again once its database has opened | Not built. The node is still idle at that moment, and the crowd gathers again behind the first cold page. |
+| Refuse at the first yield after a long wait | Not built. A short statement that has just been given a hot row would queue behind the joins, holding it. |
+| **Probation** | One that lost its turn as it began, and then uses three slices, queues as a new long statement. Of 1,200 statements of 50 ms, in virtual time, the last is answered or refused after 6.9 s, where it took 60. |
+
+It is spared once it sends rows, reads a file or takes a named lock, and a `CALL` always is. In that test 1,178 are refused, though the node could have served about 100 in the time, since half of it goes on their first slices.
+
+### Refusals in a planned move
+
+The checker excused every refusal under `-overload`. For a new transaction that is what promise 57 says, in a move or not. But promise 46 gives a running statement its answer, and the new owner took one that had been cut short for new.
+It is now spared. A client cannot see whether its read had begun, so a test of the session checks that. The checker now requires each refusal to be of a new transaction, in a flooded database.
+
+An `ADD INDEX` had once got 50001 under moves a second apart, and its message was not kept. We could not make it again, in 9,716 `ALTER`s under 1,303 moves, of which 472 could overlap.
+One way to get it is in the code, and the record showed it for drops and renames: a statement waits for its database to open, and a second move cancels the opening. That statement now starts again. We do not know that this was the case seen.
