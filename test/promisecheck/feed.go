@@ -46,6 +46,8 @@ func (r replica) add(table string, row []string, copies int) bool {
 
 var followers []*follower
 
+// startFeeds does nothing by default, since a database with a feed takes other paths than most do. Give -feeds to
+// check promises 61 and 62, with a retention that outlasts the run. See journal/promise-runs.md.
 func startFeeds() {
 	for i, db := range strings.FieldsFunc(*feeds, func(r rune) bool { return r == ',' }) {
 		f := &follower{Rand: rand.New(rand.NewPCG(*seed, 1<<32+uint64(i))), db: db, tables: strings.Fields("log ctr reg img auto bulk by_name by_table by_global by_bulk")}
