@@ -50,7 +50,7 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	if following := c.Standbys.Claim(id); following != nil {
 		return following.Promote(ctx, last, t.guard)
 	}
-	return db.OpenGuarded(ctx, c.env, id, c.cfg.Node.Options, t.guard)
+	return db.OpenGuarded(db.WithIdleAt(ctx, c.System.Last().Rest(id).Manifest), c.env, id, c.cfg.Node.Options, t.guard)
 }
 
 // opening is one call of take. Package failover makes its decisions.

@@ -20,7 +20,7 @@ const standbyEvery = 250 * time.Millisecond
 func (p *Process) standAlone(cfg hosting.Config) {
 	solo := &takeover.Solo{Arbiter: takeover.Arbiter{Env: cfg.Env}, Options: cfg.Options}
 	cfg.Open = func(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
-		opened, err := solo.Open(ctx, id)
+		opened, err := solo.Open(db.WithIdleAt(ctx, p.system.Last().Rest(id).Manifest), id)
 		if id == base.SystemDatabase && (err == nil || errors.Is(err, base.ErrFenced)) {
 			p.displaced.Store(err != nil)
 		}

@@ -56,7 +56,7 @@ func LastOwner(ctx context.Context, env *Env, id base.DatabaseID) (Claim, error)
 }
 
 // Open makes this process the one writer of an existing database, whatever
-// became of the last. It needs nothing from local disk, and reads no pages.
+// became of the last. It needs nothing from local disk, and no page.
 //
 //  1. Claim the next epoch, in the next manifest.
 //  2. Seal every epoch not yet ended, and close and seal the shared logs that they used.
@@ -87,7 +87,7 @@ func find(ctx context.Context, env *Env, id base.DatabaseID, opts *Options) (*ma
 	if err := opts.complete(env); err != nil {
 		return nil, err
 	}
-	m, err := manifest.Listed(ctx, env.StoreFor(id), id)
+	m, err := manifest.ListedExpecting(ctx, env.StoreFor(id), id, idleAt(ctx))
 	if err != nil {
 		return nil, fmt.Errorf("finding database %v: %w", id, err)
 	}
@@ -155,6 +155,9 @@ func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Opti
 	defer stop()
 	if m.Released() {
 		reading.Go(func() { r.catchUp(readCtx, m) }) // the takeover does it again, and minds errors
+	}
+	if m.Number == idleAt(ctx) {
+		reading.Go(func() { r.readFirstPages(readCtx, m) })
 	}
 	chain, err := manifest.Claim(ctx, r.log.Store, r.env.Clock, m, r.env.Owner, wal.Epoch{Window: opts.Window, Lease: opts.Lease}, check)
 	if err != nil || chain.Current().Number != m.Number+1 {

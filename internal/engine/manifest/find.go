@@ -94,6 +94,19 @@ func peekNext(ctx context.Context, store *objstore.Client, m *Manifest) (*Manife
 
 // Listed reads the newest manifest that a listing shows, or else the first.
 func Listed(ctx context.Context, store *objstore.Client, db base.DatabaseID) (*Manifest, error) {
+	return ListedExpecting(ctx, store, db, 0)
+}
+
+// ListedExpecting is Listed, but takes one round trip instead of two if that manifest has the expected number. Zero expects none.
+func ListedExpecting(ctx context.Context, store *objstore.Client, db base.DatabaseID, expected uint64) (*Manifest, error) {
+	var early *Manifest
+	var peeking sync.WaitGroup
+	defer peeking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if expected > 0 {
+		peeking.Go(func() { early, _ = Peek(ctx, store, db, expected) })
+	}
 	entries, err := store.List(ctx, layout.ManifestPrefix(db), "", 1)
 	if err != nil {
 		return nil, err
@@ -102,6 +115,12 @@ func Listed(ctx context.Context, store *objstore.Client, db base.DatabaseID) (*M
 	if len(entries) > 0 {
 		if n, ok := layout.ParseManifest(db, entries[0].Name); ok {
 			number = n
+		}
+	}
+	if number == expected {
+		peeking.Wait()
+		if early != nil {
+			return early, nil
 		}
 	}
 	return Read(ctx, store, db, number)

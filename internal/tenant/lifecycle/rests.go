@@ -25,14 +25,14 @@ func (s *Manager) planRest(ctx context.Context, w *target, p gc.Policy) error {
 	if !s.System.Last().Active(version.Release030) {
 		return nil
 	}
-	due, err := w.collector.Due(ctx, p)
+	due, manifest, err := w.collector.Due(ctx, p)
 	if err != nil || due == 0 {
 		return err
 	}
 	pending := &s.gcScheduler.pending
 	pending.mu.Lock()
 	defer pending.mu.Unlock()
-	pending.rests[w.id] = system.Rest{Until: due, Retention: p.Retention}
+	pending.rests[w.id] = system.Rest{Until: due, Retention: p.Retention, Manifest: manifest}
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 type Rest struct {
 	Until     base.Timestamp `json:"until"`
 	Retention time.Duration  `json:"retention"` // that it was worked out for
+	Manifest  uint64         `json:"manifest"`  // the number of the one that it was worked out from
 }
 
 // Rest returns a database's, or the zero Rest.
