@@ -333,7 +333,7 @@ func (s *Manager) collectTombstone(ctx context.Context, w *target, p gc.Policy, 
 	if r, err = w.collector.Erase(ctx, p); err != nil {
 		return r, err
 	}
-	return r, s.System.Apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Configure: map[base.DatabaseID]system.Settings{t.ID: {}}})
+	return r, s.apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Configure: map[base.DatabaseID]system.Settings{t.ID: {}}})
 }
 
 // retentionEnd counts from when the drop ended, since commits may have gone on until then.
@@ -415,8 +415,16 @@ func (s *Manager) gone(ctx context.Context, pinning []base.DatabaseID) ([]base.D
 	}), nil
 }
 
+// apply reads first. A change that was sent into an outage would stay in doubt, and so stop every node's copy from being extended.
+func (s *Manager) apply(ctx context.Context, change system.Change) error {
+	if _, err := s.System.Refresh(ctx); err != nil {
+		return err
+	}
+	return s.System.Apply(ctx, change)
+}
+
 // advance moves a tombstone on, for good, if it is still as it was read.
 func (s *Manager) advance(ctx context.Context, t system.Tombstone, to system.Stage, now base.Timestamp) error {
 	next := system.Tombstone{Database: t.Database, Dropped: now, Stage: to}
-	return s.System.Apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Bury: []system.Tombstone{next}})
+	return s.apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Bury: []system.Tombstone{next}})
 }
