@@ -34,7 +34,8 @@ const (
 	extendAfter = 2 * time.Second
 )
 
-var slotFormat = codec.Format{Magic: "VSYS", Version: 1}
+// SlotFormat is that of the slots. The body is random text that stands for one tenure.
+var SlotFormat = codec.Format{Magic: "VSYS", Version: 1}
 
 var errNotExtended = errors.New("the copy of the system database cannot be shown to be current")
 
@@ -65,7 +66,7 @@ func (m moment) within(age time.Duration, now moment) bool {
 
 func newFallbackLease(store *objstore.Client, clock clock.Clock) *fallbackLease {
 	l := &fallbackLease{store: store.For(fallbackPrefix), clock: clock, taken: make(chan struct{}), turn: make(chan struct{}, 1)}
-	l.slot = codec.End(append(slotFormat.Begin(0), rand.Text()...))
+	l.slot = codec.End(append(SlotFormat.Begin(0), rand.Text()...))
 	l.turn <- struct{}{}
 	return l
 }
@@ -73,7 +74,7 @@ func newFallbackLease(store *objstore.Client, clock clock.Clock) *fallbackLease 
 // create asks for the next slot. Their names count down, so that a listing gives the newest first.
 func (l *fallbackLease) create(ctx context.Context) error {
 	return l.store.Create(objstore.WithPriority(ctx, objstore.PriorityLog), fmt.Sprintf("%s%016x", fallbackPrefix, ^l.next), l.slot, func(data []byte) error {
-		_, err := slotFormat.Open(data)
+		_, err := SlotFormat.Open(data)
 		return err
 	})
 }

@@ -32,7 +32,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	p := printer{out, contents}
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
-		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VNUM": p.reservation, "VBAK": p.backupLink,
+		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VSYS": p.fallbackSlot, "VNUM": p.reservation, "VBAK": p.backupLink,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
