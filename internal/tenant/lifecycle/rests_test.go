@@ -130,7 +130,7 @@ func TestHistoryExpiresOnTimeThoughNobodyHeardThatARestWasBroken(t *testing.T) {
 			r.t.Fatal("the rest has been ended after all")
 		}
 		time.Sleep(retention + retention/3)
-		if held := r.check(id); held.History.Bytes+held.Garbage.Bytes >= imageBytes {
+		if held := r.check(id); held.Live.Bytes+held.History.Bytes+held.Garbage.Bytes >= imageBytes {
 			r.t.Errorf("the image is still kept: %+v", held)
 		}
 	})
