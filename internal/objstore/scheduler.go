@@ -18,7 +18,7 @@ type scheduler struct {
 	latencies [kinds][sizeClasses]latencies
 	races     racePolicy
 	random    *rand.Rand
-	tenants   map[string]*tenant
+	tenants   tenantSet
 	// outageUntil is in the future while the store seems to be down.
 	outageUntil time.Time
 
@@ -43,7 +43,7 @@ type tenant struct {
 }
 
 func newScheduler(seed uint64, racedReads float64) *scheduler {
-	s := &scheduler{random: rand.New(rand.NewPCG(seed, 0)), tenants: map[string]*tenant{}}
+	s := &scheduler{random: rand.New(rand.NewPCG(seed, 0))}
 	s.races = racePolicy{perSecond: racedReads, gain: 4 * leastGain}
 	for p, shape := range laneShapes {
 		s.lanes[p].shape = shape
@@ -57,15 +57,6 @@ func newTenant() *tenant {
 		t.flows[p].window = newWindow(shape)
 	}
 	return t
-}
-
-func (s *scheduler) tenant(name string) *tenant {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.tenants[name] == nil {
-		s.tenants[name] = newTenant()
-	}
-	return s.tenants[name]
 }
 
 // enter waits until r may be sent. The ticket must be given to leave.
