@@ -164,6 +164,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.workers.Go(c.reconcileLoop)
 	c.workers.Go(c.reportLoop)
 	c.workers.Go(c.demandLoop)
+	c.workers.Go(c.replicaLoop)
 	c.workers.Go(c.balanceLoop)
 	c.workers.Go(c.pulseLoop)
 	c.workers.Go(c.reachLoop)

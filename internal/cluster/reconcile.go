@@ -72,7 +72,11 @@ func (c *Cluster) reconcile() {
 // reconcileOwn withdraws the assignment of a database that has been closed.
 func (c *Cluster) reconcileOwn(id base.DatabaseID, a placement.Assignment) {
 	if _, leaving := c.hint(id); !leaving && !c.Holds(id) {
-		c.job(withdrawing(id), reconcileAtLeast, func(ctx context.Context) { c.Directory.Swap(ctx, id, a, placement.Assignment{}) })
+		c.job(withdrawing(id), reconcileAtLeast, func(ctx context.Context) {
+			if c.Directory.Swap(ctx, id, a, placement.Assignment{}) == nil && len(c.listedReplicas(id)) > 0 {
+				c.Directory.SetReplicas(ctx, id, nil)
+			}
+		})
 	}
 }
 

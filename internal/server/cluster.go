@@ -108,7 +108,7 @@ func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
 		return session.Cluster{}
 	}
 	limits := forward.Limits{Sessions: p.cfg.MaxConnections, RequestBytes: shares.packets}
-	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster, Limits: limits, Suspension: p.suspensions}
+	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster, Limits: limits, Standbys: p.cluster.Standbys, Suspension: p.suspensions}
 }
 
 // status describes a node that serves alone as a cluster of one.
@@ -150,6 +150,8 @@ func (p *Process) addClusterCommands(commands map[string]session.Command) map[st
 		Columns: []string{"name", "state", "mysql", "peer", "databases", "load", "cached_bytes", "cache_bytes"}, Run: p.listNodes,
 	}
 	commands["owners"] = session.Command{Columns: []string{"name", "id", "owner", "standby", "load", "cached_bytes"}, Run: p.listDatabases}
+	commands["replicas"] = session.Command{Args: 1, Columns: []string{"node", "zone", "mysql"}, Run: p.listReplicas}
+	commands["set_replicas"] = session.Command{Args: 2, Run: coded(p.setReplicas)}
 	commands["move"] = session.Command{Args: 2, Run: p.move}
 	commands["remove_node"] = session.Command{Args: 1, Columns: []string{"node"}, Run: p.removeNode}
 	commands["drain"] = session.Command{Args: 1, Columns: []string{"node"}, Run: p.drain(true)}
@@ -210,15 +212,20 @@ func (p *Process) move(ctx context.Context, args []string) ([][]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	all, err := p.everyDatabase(ctx)
+	d, err := p.findDatabase(ctx, args[0])
 	if err != nil {
 		return nil, err
 	}
-	d, ok := all[system.Fold(args[0])]
-	if !ok {
-		return nil, sqlerr.WrongArguments.New("no database is called %q; varve status lists them", args[0])
-	}
 	return nil, final(ctx, p.cluster.Move(ctx, d.ID, target))
+}
+
+func (p *Process) findDatabase(ctx context.Context, name string) (system.Database, error) {
+	all, err := p.everyDatabase(ctx)
+	d, ok := all[system.Fold(name)]
+	if err == nil && !ok {
+		err = sqlerr.WrongArguments.New("no database is called %q; varve status lists them", name)
+	}
+	return d, err
 }
 
 func (p *Process) drain(draining bool) procedure {

@@ -54,6 +54,7 @@ func (p *Process) databaseNames() map[base.DatabaseID]string {
 func (p *Process) collect(out chan<- prometheus.Metric, mayName bool) {
 	s, ready := metrics.NewSeries(out), p.ready.Load()
 	p.monitor.Collect(s, mayName)
+	p.collectReplicas(s)
 	s.Flag("ready", "Whether the node takes clients.", ready && !p.clockDisputed())
 	s.Flag("etcd_lost", "Whether the node is in a cluster, but out of touch with etcd.", p.cluster != nil && !p.cluster.Directory.Current())
 	s.Gauge("suspended_accounts", "Accounts of which some or all statements are refused, because they keep coinciding with the deaths of nodes.", float64(p.suspendedAccounts()))

@@ -15,10 +15,13 @@ const demandsKey = "/demands/"
 
 // SetDemand records what a database uses, if etcd answers. The zero Amounts deletes the record, so an idle database has none.
 func (d *Directory) SetDemand(ctx context.Context, id base.DatabaseID, demand placement.Amounts) {
-	key := d.cfg.Prefix + demandsKey + id.String()
-	change := clientv3.OpDelete(key)
-	if demand != (placement.Amounts{}) {
-		change = clientv3.OpPut(key, encode(demand))
+	d.putOrDelete(ctx, demandsKey+id.String(), demand, demand != placement.Amounts{})
+}
+
+func (d *Directory) putOrDelete(ctx context.Context, key string, value any, put bool) {
+	change := clientv3.OpDelete(d.cfg.Prefix + key)
+	if put {
+		change = clientv3.OpPut(d.cfg.Prefix+key, encode(value))
 	}
 	if client := d.client.Load(); client != nil {
 		ctx, cancel := context.WithTimeout(ctx, requestLimit)

@@ -4,6 +4,7 @@
 //	PREFIX/nodes/NUMBER   placement.Node, under that node's lease
 //	PREFIX/databases/ID   placement.Assignment, while the database is open
 //	PREFIX/demands/ID     placement.Amounts, until the database is idle or dropped
+//	PREFIX/replicas/ID    the nodes that answer its reads, while it is open
 //	PREFIX/roster/NAME    placement.Node, until that node stops in good order or is removed
 //	PREFIX/stores/HASH    nothing: a node has served the store by the address with that hash
 //

@@ -229,7 +229,7 @@ func (d *Directory) advanceLocked(revision int64) {
 // setLocked takes a value that it cannot read, such as none, for a deletion.
 func (d *Directory) setLocked(key string, value []byte) {
 	key = strings.TrimPrefix(key, d.cfg.Prefix)
-	if d.setRosterLocked(key, value) || d.setDemandLocked(key, value) {
+	if d.setRosterLocked(key, value) || d.setDemandLocked(key, value) || d.setReplicasLocked(key, value) {
 		return
 	}
 	if address, ok := strings.CutPrefix(key, storesKey); ok {

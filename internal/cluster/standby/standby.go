@@ -34,8 +34,9 @@ type Set struct {
 	running  context.Context
 	replicas atomic.Pointer[map[base.DatabaseID][]rpc.ID]
 
-	mu  sync.Mutex
-	all map[base.DatabaseID]*standby
+	mu    sync.Mutex
+	all   map[base.DatabaseID]*standby
+	ended db.ReplicaStats // of those that have left all
 }
 
 // standby is a db.Standby that may still be starting.
@@ -141,17 +142,22 @@ func (s *Set) Replica(id base.DatabaseID) *txn.Manager {
 	return nil
 }
 
-// Stats reports on the reader of each standby.
-func (s *Set) Stats() map[base.DatabaseID]db.ReplicaStats {
+// Stats counts what all replicas have ever done here.
+func (s *Set) Stats() db.ReplicaStats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stats := map[base.DatabaseID]db.ReplicaStats{}
-	for id, b := range s.all {
-		if b.hasStarted() && b.err == nil {
-			stats[id] = b.following.Replica().Stats()
-		}
+	stats := s.ended
+	for _, b := range s.all {
+		b.addTo(&stats)
 	}
 	return stats
+}
+
+func (b *standby) addTo(total *db.ReplicaStats) {
+	if b != nil && b.hasStarted() && b.err == nil {
+		own := b.following.Replica().Stats()
+		total.Reads, total.Passed, total.Questions = total.Reads+own.Reads, total.Passed+own.Passed, total.Questions+own.Questions
+	}
 }
 
 // Has reports whether a database has a standby here.
@@ -166,6 +172,7 @@ func (s *Set) Claim(id base.DatabaseID) *db.Standby {
 	s.mu.Lock()
 	b := s.all[id]
 	delete(s.all, id)
+	b.addTo(&s.ended)
 	s.mu.Unlock()
 	if b == nil {
 		return nil

@@ -75,7 +75,7 @@ func Upgraded(accounts system.Accounts, now time.Time, spellingsOf Spellings) (c
 	for _, r := range tables.all() {
 		user := tables.record(r.user.User, r.user.Host).user
 		was := attributesOf(user)
-		kept := attributes{ID: was.ID, Pins: was.Pins}
+		kept := attributes{ID: was.ID, Pins: was.Pins, ReadsReplicas: was.ReadsReplicas}
 		if err := pinAll(user, &kept, spellingsOf); err != nil {
 			return change, err
 		}

@@ -76,6 +76,8 @@ func (e *edit) apply(ast sqlparser.Statement) error {
 		return e.grantRoles(ast)
 	case *parse.DefaultRoles:
 		return e.setDefaultRoles(ast)
+	case *parse.UserAttribute:
+		return e.alterAttribute(ast)
 	case *sqlparser.RevokeRole:
 		return e.eachEdge(ast.Roles, ast.From, ast.IfExists, ast.IgnoreUnknownUser, func(role, user *mysql_db.User) { e.tables.revokeRole(role, user) })
 	}
@@ -122,7 +124,7 @@ func (e *edit) createUsers(ast *sqlparser.CreateUser) (err error) {
 		}
 		name := ast.Users[i].AccountName
 		isNew := Find(e.tables, name.Name, hostOf(name)) == nil
-		if err = identify(user, ast.Users[i].Auth1); err == nil {
+		if err = cmp.Or(identify(user, ast.Users[i].Auth1), setAttribute(user, ast.Attribute)); err == nil {
 			err = e.create(name, user, ast.IfNotExists)
 		}
 		if err == nil && isNew {

@@ -25,7 +25,8 @@ type attributes struct {
 	// DefaultRoles has their roleKeys. Nil, unlike none, stands for all.
 	DefaultRoles []string `json:"defaultRoles,omitzero"`
 	// Pins has, for each grant on a table, the spellings that it covers beside its own. See Held.
-	Pins map[string][]string `json:"pins,omitempty"`
+	Pins          map[string][]string `json:"pins,omitempty"`
+	ReadsReplicas bool                `json:"readsReplicas,omitempty"`
 }
 
 func attributesOf(user *mysql_db.User) (stored attributes) {

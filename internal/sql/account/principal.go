@@ -37,6 +37,8 @@ type standing struct {
 	seen       bool           // this node has had the account, at this version or an earlier one
 	user       *mysql_db.User // nil if there is no such account
 	privileges Held
+
+	readsReplicas bool
 }
 
 // NewPrincipal returns the principal of a session. The identity is zero for a session inside this
@@ -109,6 +111,7 @@ func (p *Principal) lookUp(last *standing, version system.Version) *standing {
 	accounts := grants.Reader()
 	if next.user = next.identity.find(accounts); next.user != nil {
 		next.seen, next.privileges = true, HeldBy(accounts, next.user, next.roles)
+		next.readsReplicas = attributesOf(next.user).ReadsReplicas
 		place.Store(next)
 	}
 	return next

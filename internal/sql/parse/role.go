@@ -29,7 +29,14 @@ type DefaultRoles struct {
 	To               []sqlparser.AccountName
 }
 
-// roleStatement returns nil, and takes nothing, unless the statement chooses roles.
+// UserAttribute is the AST of ALTER USER ... ATTRIBUTE.
+type UserAttribute struct {
+	sqlparser.Commit // as in Show
+	Of               sqlparser.AccountName
+	JSON             string
+}
+
+// roleStatement returns nil, and takes nothing, unless the statement chooses roles or sets an account's attribute.
 func (g *grammar) roleStatement() sqlparser.Statement {
 	switch {
 	case g.take("set default role"):
@@ -45,6 +52,10 @@ func (g *grammar) roleStatement() sqlparser.Statement {
 		to := g.accountName()
 		g.expect("default role")
 		return &DefaultRoles{Roles: g.roles(), To: []sqlparser.AccountName{to}}
+	case (g.at(3).Is("attribute") || g.at(4).Is("attribute")) && g.take("alter user"):
+		of := g.accountName()
+		g.expect("attribute")
+		return &UserAttribute{Of: of, JSON: g.token(String)}
 	}
 	return nil
 }

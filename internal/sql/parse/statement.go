@@ -238,7 +238,7 @@ func kindOf(ast sqlparser.Statement) Kind {
 		return Define
 	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.GrantProxy,
-		*sqlparser.RevokePrivilege, *sqlparser.RevokeRole, *sqlparser.RevokeProxy, *DefaultRoles:
+		*sqlparser.RevokePrivilege, *sqlparser.RevokeRole, *sqlparser.RevokeProxy, *DefaultRoles, *UserAttribute:
 		return Account
 	case nil, *Begin, *End, *AlterReadOnly, *SetReadOnly, *sqlparser.LockTables, *sqlparser.UnlockTables,
 		*sqlparser.Use, *sqlparser.Kill, *sqlparser.Prepare, *sqlparser.Deallocate:

@@ -43,6 +43,7 @@ type planKey struct {
 	limit     int32           // @@sql_select_limit, if limited
 	limited   bool            // the query has been given that as its LIMIT
 	confined  bool
+	onReplica bool // see Databases
 	describe  bool // it is only bound, for the names and types of its columns
 }
 
@@ -76,7 +77,7 @@ func (c *Cache) watch(d *storage.Database) {
 	}
 	go func() {
 		base.Detach()
-		<-d.Manager().DB().Done()
+		<-d.Manager().Source().Done()
 		c.watched.Delete(d) // first, so that a plan which is added meanwhile starts another sweep
 		c.plans.DeleteFunc(func(variants []*Query) bool { return variants[0].database == d })
 	}()

@@ -58,10 +58,14 @@ type Input struct {
 type Databases interface {
 	// Open may return a stand-in for one on another node.
 	Open(ctx *sql.Context, name string) (*storage.Database, error)
+	// OpenHere returns a *base.Elsewhere instead, and has no effect on the statement.
+	OpenHere(ctx *sql.Context, name string) (*storage.Database, error)
 	// OpenPast returns it as it was at the time after AS OF, and what privileges on it are checked against.
 	OpenPast(ctx *sql.Context, d *storage.Database, asOf any) (*storage.Database, *plan.Past, error)
 	// InPast reports whether Open returns databases as they once were. Their plans are nobody else's.
 	InPast() bool
+	// OnReplica reports whether Open returns replicas, of the databases that have any.
+	OnReplica() bool
 }
 
 // Planner is one session's.
@@ -144,7 +148,7 @@ func (pl *Planner) sourceOf(ctx *sql.Context, in *Input, ast sqlparser.Statement
 }
 
 func (pl *Planner) planKey() planKey {
-	return planKey{database: pl.Session.GetCurrentDatabase(), settings: pl.Vars.Planning, confined: pl.Access.ConfinedTo() != ""}
+	return planKey{database: pl.Session.GetCurrentDatabase(), settings: pl.Vars.Planning, confined: pl.Access.ConfinedTo() != "", onReplica: pl.Databases.OnReplica()}
 }
 
 // ownCollation returns the collation that a statement was prepared under, if the connection's is another by now.
@@ -220,11 +224,12 @@ func (pl *Planner) schemaHolds(ctx *sql.Context, on *dependence) (bool, error) {
 	if on.database == nil {
 		return true, nil
 	}
-	if on.database.Manager().DB().Err() != nil {
+	if on.database.Err() != nil {
 		return false, nil
 	}
-	if version := pl.Cache.catalog.Version(); system.Version(on.named.Load()) != version {
-		if d, err := pl.Cache.catalog.Open(ctx, on.database.Name()); d != on.database || err != nil {
+	// Replicas come and go with no change of the version.
+	if version := pl.Cache.catalog.Version(); system.Version(on.named.Load()) != version || pl.Databases.OnReplica() {
+		if d, err := pl.Databases.OpenHere(ctx, on.database.Name()); d != on.database || err != nil {
 			return false, nil // binding it again will meet any error
 		}
 		on.named.Store(uint64(version))

@@ -117,7 +117,7 @@ func (b *boundaries) releaseTables() {
 
 // takeSnapshot begins the transaction now, on the current database or else that of the account's feed, if there is one.
 func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
-	d, err := b.engine.catalog.Open(ctx, b.snapshotDatabase())
+	d, err := b.tx.open(ctx, b.snapshotDatabase())
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return nil
 	} else if err != nil {

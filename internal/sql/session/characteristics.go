@@ -46,12 +46,15 @@ func (tx *txnManager) setNext(set *sqlparser.Set) error {
 var errMissedCommit = fmt.Errorf("%w: it asked for READ COMMITTED, but is serializable, so it cannot show a newer commit once "+
 	"one of its earlier answers has changed; end the transaction between polls, or use autocommit", txn.ErrConflict)
 
-func (tx *txnManager) wantsCurrent() bool {
-	asked := tx.vars.ReadCommitted
+func (tx *txnManager) asksReadCommitted() bool {
 	if tx.next.readCommitted != nil {
-		asked = *tx.next.readCommitted
+		return *tx.next.readCommitted
 	}
-	return asked && tx.main != nil && !tx.run.replaying && !tx.main.keepsSnapshot && tx.mode != txnmode.ReadLocks && !tx.forgetsLosses()
+	return tx.vars.ReadCommitted
+}
+
+func (tx *txnManager) wantsCurrent() bool {
+	return tx.asksReadCommitted() && tx.main != nil && !tx.run.replaying && !tx.main.keepsSnapshot && tx.mode != txnmode.ReadLocks && !tx.forgetsLosses()
 }
 
 // expectCurrent comes before each statement, and each of a procedure's. checkCurrent follows it.

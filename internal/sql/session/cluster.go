@@ -9,11 +9,13 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/standby"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/process"
+	"github.com/varvedb/varve/internal/sql/replica"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/workmem"
@@ -22,9 +24,10 @@ import (
 
 // Cluster is an engine's way to the other nodes. The zero Cluster has none.
 type Cluster struct {
-	Peers  *rpc.Network
-	Roster Roster
-	Limits forward.Limits
+	Peers    *rpc.Network
+	Roster   Roster
+	Limits   forward.Limits
+	Standbys *standby.Set
 	// Suspension may be nil.
 	Suspension *suspension.Monitor
 }
@@ -47,6 +50,7 @@ type outlineRequest struct {
 }
 
 func (e *Engine) servePeers() {
+	e.replicas = &replica.Catalog{Self: e.cluster.Peers.Self(), Standbys: e.cluster.Standbys}
 	e.forwarded = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Inbound) forward.Session {
 		s := e.newSession(v.Client, Conn{ID: v.Connection, Account: v.Account, Address: v.Address, Close: v.Close, AwaitHangUp: v.AwaitHangUp, Overtaken: v.Overtaken, ReadFile: v.ReadFile}, v.Peer())
 		s.vars.ResetToDefaults()
@@ -99,7 +103,7 @@ func (s *Session) Decode(statement []byte) (*parse.Statement, error) {
 
 // Handle implements forward.Session.
 func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result) error) (reply forward.Reply) {
-	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, spared: message.Spared, held: message.Held, Progress: message.Progress}
+	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, spared: message.Spared, held: message.Held, onReplica: message.OnReplica, Progress: message.Progress}
 	var result *Result
 	var err error
 	if message.State != nil {

@@ -96,9 +96,12 @@ func (h *descriptionHost) checkReads(sought []string) error {
 		if t == nil {
 			continue
 		}
-		key, db := system.Fold(t.database.Name()), t.database.Manager().DB()
-		if err := db.Err(); err != nil && t == h.tx.main && holderOf(named, key).ID == db.ID() {
-			continue // it has only moved, and keepStandIn checks its schema
+		key, db := system.Fold(t.database.Name()), t.database
+		if db.OnReplica() && h.run.request.onReplica { // the listings come from the owner, and must be of the same snapshot
+			return h.tx.needOwner(db, "information_schema")
+		}
+		if err := db.Err(); (err != nil || db.OnReplica()) && t == h.tx.main && holderOf(named, key).ID == db.ID() {
+			continue // it is only elsewhere, and keepStandIn checks its schema
 		} else if err != nil {
 			return err
 		} else if holderOf(named, key).ID != db.ID() || h.run.standIns[key] != nil { // it is about to close
@@ -159,6 +162,9 @@ func (h *descriptionHost) ReleaseStored() { h.parser.ReleaseDescribed() }
 // OpenToShow begins the snapshot of a read-only transaction, so that the tables which a dump lists are those that it reads.
 func (h *descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Database, error) {
 	d, err := h.databases.Open(ctx, name)
+	if err == nil && d.OnReplica() { // which lacks the counters
+		return h.databases.look(ctx, name)
+	}
 	if err == nil && h.tx.mode.Open() && h.tx.mode.OnSnapshot() && h.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, h.state.GetCurrentDatabase()) {
 		_, err = h.tx.on(d, true)
 	}

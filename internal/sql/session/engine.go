@@ -35,6 +35,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/process"
+	"github.com/varvedb/varve/internal/sql/replica"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
@@ -97,7 +98,8 @@ type Engine struct {
 	plans         *planner.Cache
 	commands      map[string]Command
 	cluster       Cluster
-	forwarded     *forward.Server // nil outside a cluster
+	replicas      *replica.Catalog // nil outside a cluster
+	forwarded     *forward.Server  // nil outside a cluster
 	shares        *quota.Shares
 	locks         lockset.Node
 	memory        *sql.MemoryManager

@@ -65,6 +65,9 @@ func (s *Session) FeedPosition(ctx *sql.Context, name string) (d *storage.Databa
 	defer s.run.leave(s.run.frame)
 	s.run.phase = findingCollation
 	if d, err = s.databases.Open(ctx, name); err == nil {
+		err = s.tx.needOwner(d, "The feed's position")
+	}
+	if err == nil {
 		f, last, err = d.FeedPosition(ctx)
 	}
 	return d, f, last, err

@@ -26,7 +26,7 @@ func (h *hotRowPolicy) on(d *storage.Database) (policy hotrows.Policy) {
 	case h.vars.Pipeline == variable.PipelineOn:
 		policy = hotrows.Policy{Provisional: hotrows.AllReads, Pipelined: true}
 	case h.vars.Pipeline == variable.PipelineInherit:
-		own := h.engine.system.Last().Settings(d.Manager().DB().ID()).HotRows
+		own := h.engine.system.Last().Settings(d.ID()).HotRows
 		policy = cmp.Or(own.Level(), h.engine.hotRows).Policy()
 	}
 	// A leader may be evicted while it uploads. A procedure's own transaction has no client to replay it for, nor to wait for.

@@ -20,7 +20,7 @@ func (e *Engine) Jobs() (jobs []activity.Job) {
 	for _, d := range e.catalog.Opened() {
 		for _, j := range d.Jobs() {
 			jobs = append(jobs, activity.Job{
-				DB: d.Manager().DB().ID(), ID: j.ID, Kind: j.Kind, Object: j.Table, Phase: j.Phase, Done: j.Done, Total: j.Total, Unit: jobUnits[j.Phase], Started: j.Started,
+				DB: d.ID(), ID: j.ID, Kind: j.Kind, Object: j.Table, Phase: j.Phase, Done: j.Done, Total: j.Total, Unit: jobUnits[j.Phase], Started: j.Started,
 			})
 		}
 	}

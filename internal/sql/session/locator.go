@@ -33,7 +33,7 @@ func (l *locator) Open(ctx *sql.Context, name string) (*storage.Database, error)
 		return nil, err
 	}
 	l.tracker.StallBegan() // it may wait for a takeover
-	d, err := l.engine.catalog.Open(ctx, name)
+	d, err := l.tx.open(ctx, name)
 	l.tracker.Resume()
 	elsewhere, moved := errors.AsType[*base.Elsewhere](err)
 	if err == nil {
@@ -73,7 +73,7 @@ func (l *locator) look(ctx *sql.Context, name string) (d *storage.Database, err 
 func (l *locator) keepStandIn(ctx context.Context, d *storage.Database) error {
 	if d.Elsewhere() == nil {
 		return nil
-	} else if main := l.tx.main; main != nil && main.database.Manager().DB().ID() == d.Elsewhere().DB && !main.sawSchemaOf(ctx, d) {
+	} else if main := l.tx.main; main != nil && main.database.ID() == d.Elsewhere().DB && !main.sawSchemaOf(ctx, d) {
 		return fmt.Errorf("%w: database '%s' has moved", base.ErrNotCommitted, d.Name())
 	}
 	if l.run.standIns == nil {
@@ -139,12 +139,15 @@ func (l *locator) OpenPast(ctx *sql.Context, d *storage.Database, asOf any) (*st
 }
 
 func (l *locator) pastOf(d *storage.Database, at base.Timestamp) *plan.Past {
-	return &plan.Past{At: at, OtherNames: l.engine.system.Last().NamesLostAfter(d.Manager().DB().ID(), at)}
+	return &plan.Past{At: at, OtherNames: l.engine.system.Last().NamesLostAfter(d.ID(), at)}
 }
 
 // asOf returns a database as it was at a time. The past never changes, so reading it is no
 // part of the transaction, which may go on to write what it has found there.
 func (l *locator) asOf(ctx *sql.Context, d *storage.Database, at base.Timestamp) (*storage.Database, error) {
+	if err := l.tx.needOwner(d, "AS OF"); err != nil {
+		return nil, err
+	}
 	if err := l.tx.useRowsOf(d); err != nil {
 		return nil, err
 	}
@@ -157,7 +160,7 @@ func (l *locator) asOf(ctx *sql.Context, d *storage.Database, at base.Timestamp)
 	if err != nil {
 		return nil, err
 	}
-	retention := state.Retention(d.Manager().DB().ID(), l.engine.retention)
+	retention := state.Retention(d.ID(), l.engine.retention)
 	if err := state.CheckRemembered(d.Name(), at); err != nil && d.Manager().DB().CheckWindow(at, retention) == nil {
 		return nil, sqlerr.WrongArguments.New("AS OF cannot be used, but varve restore can: %v", err)
 	}
@@ -188,7 +191,7 @@ func checkHolder(state *system.State, d *storage.Database, at base.Timestamp) er
 	if err != nil {
 		return sqlerr.WrongArguments.New("AS OF cannot be used, but varve restore can: %v", err)
 	}
-	if holder.ID != d.Manager().DB().ID() {
+	if holder.ID != d.ID() {
 		return sqlerr.WrongArguments.New("At %v, '%s' was another database, %v, which only varve restore can read", at, d.Name(), holder.ID)
 	}
 	return nil

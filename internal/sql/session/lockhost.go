@@ -27,6 +27,8 @@ func (l *lockHost) OpenCurrent(ctx *sql.Context) (*storage.Database, error) {
 	d, err := l.databases.Open(ctx, l.state.GetCurrentDatabase())
 	if err == nil && d.Elsewhere() != nil {
 		return nil, l.tx.needs(d.Elsewhere())
+	} else if err == nil {
+		err = l.tx.needOwner(d, "A named lock")
 	}
 	return d, err
 }

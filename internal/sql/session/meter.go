@@ -27,7 +27,7 @@ func (m *callMeter) databaseID(st *parse.Statement) base.DatabaseID {
 	if m.database == nil || m.usedSeveral || m.database.Elsewhere() != nil || st.Kind == parse.Account {
 		return activity.NoDatabase
 	}
-	return m.database.Manager().DB().ID()
+	return m.database.ID()
 }
 
 // statementMeter measures each statement on the node that runs it, and counts it against the database that
@@ -56,7 +56,7 @@ func (m *statementMeter) noteUse(d *storage.Database) {
 	case m.database == nil:
 		m.database = d
 		if m.request != nil && d.Elsewhere() == nil {
-			m.process.NoteDatabase(d.Manager().DB().ID(), m.request.Statement.Shape())
+			m.process.NoteDatabase(d.ID(), m.request.Statement.Shape())
 		}
 	case !system.SameName(m.database.Name(), d.Name()): // AS OF gives another Database of the same name
 		m.usedSeveral = true

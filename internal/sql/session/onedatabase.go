@@ -38,7 +38,7 @@ func (tx *txnManager) useRowsOf(d *storage.Database) error {
 
 // keepsFrom reports whether the running statement must stay on this node, and cannot follow a database that is elsewhere.
 func (tx *txnManager) keepsFrom(elsewhere *base.Elsewhere) bool {
-	return tx.main != nil || tx.run.rowsOf != nil && tx.run.rowsOf.Manager().DB().ID() != elsewhere.DB
+	return tx.main != nil || tx.run.rowsOf != nil && tx.run.rowsOf.ID() != elsewhere.DB
 }
 
 // needs returns the error for a statement that cannot go on without a database that is elsewhere.
@@ -51,7 +51,7 @@ func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
 
 // refuseSecond returns a refusal, unless there seem to be two databases only because the first has closed or lost its name.
 func (tx *txnManager) refuseSecond(first *storage.Database, refusal error) error {
-	if err := first.Manager().DB().Err(); err != nil {
+	if err := first.Err(); err != nil {
 		return err
 	}
 	return cmp.Or(tx.engine.catalog.Confirm(tx.process.Context(), first), refusal)

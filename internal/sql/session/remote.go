@@ -59,7 +59,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 // messageFor adds to a request whatever the other node has missed of the session.
 func (r *router) messageFor(req *request, lends bool) forward.Request {
 	s := r.local
-	message := forward.Request{Statement: req.Statement, Args: req.Args, Describe: req.Describe, Spared: req.spared, Held: req.held, Counts: req.counts, Progress: req.Progress}
+	message := forward.Request{Statement: req.Statement, Args: req.Args, Describe: req.Describe, Spared: req.spared, Held: req.held, OnReplica: req.onReplica, Counts: req.counts, Progress: req.Progress}
 	if r.remote.stale {
 		message.State = new(s.export())
 		message.State.Flags &^= forward.Locking | forward.KeepsGlobalLocks // they speak of the sender, and a full node echoes the state

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/planner"
@@ -21,11 +22,13 @@ type request struct {
 	counts forward.Counts // of the statement before, as the client's node has them
 
 	forward.Progress
-	followed int  // how often Follows has changed
-	allHeard bool // see router.mayBeMistaken
-	answered bool // by another node
-	spared   bool // no node may refuse it for overload
-	admitted bool // it has had a turn on this node
+	onReplica      bool // see replicas.go
+	triedReplicaOf base.DatabaseID
+	followed       int  // how often Follows has changed
+	allHeard       bool // see router.mayBeMistaken
+	answered       bool // by another node
+	spared         bool // no node may refuse it for overload
+	admitted       bool // it has had a turn on this node
 
 	early             bool // it was sent before the last one was answered
 	followedByAnother bool // and the next has arrived

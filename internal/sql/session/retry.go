@@ -187,7 +187,7 @@ func (r *retrier) startOver(ctx context.Context, from *retryPoint, how rerun.Act
 		tx.resume(from.tx)
 	}
 	from.tx, from.bound, from.lastCommit = tx.bare(), false, tx.lastCommit
-	from.cutShort = from.cutShort || tx.lastOpened != nil && errors.Is(tx.lastOpened.Manager().DB().Err(), base.ErrClosed)
+	from.cutShort = from.cutShort || tx.lastOpened != nil && errors.Is(tx.lastOpened.Err(), base.ErrClosed)
 	if elsewhere := movedTo(err); elsewhere != nil {
 		if from.cutShort {
 			elsewhere = new(*elsewhere) // other sessions may have the same one

@@ -74,7 +74,9 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		return result, err
 	}
 	first := peers.Self()
-	if r.remote.link != nil && (r.remote.flags.Has(forward.Bound|forward.Locking) || r.suitsLink(req)) {
+	if replica := r.aim(req); replica != "" {
+		first = replica
+	} else if r.remote.link != nil && (r.remote.flags.Has(forward.Bound|forward.Locking) || r.suitsLink(req)) {
 		first = r.remote.link.Peer()
 	}
 	err = peers.Chase(ctx, first, func(at rpc.ID) (err error) {
@@ -89,7 +91,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		} else {
 			result, err = r.runRemotely(ctx, req, stream)
 		}
-		return r.follow(ctx, req, err)
+		return r.follow(ctx, req, r.redirect(req, err))
 	})
 	r.remote.missedStatement = !req.answered
 	if sqlerr.EndsTransaction(err) && s.tx.mode.Open() { // no node would have it

@@ -165,7 +165,7 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 	}
 	held, heldIn := l.Tables()
 	if held != nil && heldIn != d {
-		if err := heldIn.Manager().DB().Err(); err != nil {
+		if err := heldIn.Err(); err != nil {
 			return err // the lock was lost when its database closed
 		}
 		return errNotLocked.New("Table '%s' was not locked with LOCK TABLES", c.Table)

@@ -63,7 +63,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 		return main.Txn, tx.checkSchema()
 	} else if main != nil {
 		// The main database may have stopped and been opened again under the same name.
-		if err := main.database.Manager().DB().Err(); err != nil {
+		if err := main.database.Err(); err != nil {
 			return nil, err
 		}
 	}
@@ -300,7 +300,7 @@ func (tx *txnManager) failureOf(err error) rerun.Failure {
 // has listed, was closed under it or, in a cluster, taken by another node.
 func (tx *txnManager) databaseIsGone() bool {
 	gone := func(d *storage.Database) bool {
-		err := d.Manager().DB().Err()
+		err := d.Err()
 		return errors.Is(err, base.ErrClosed) || err != nil && tx.engine.clustered()
 	}
 	for d := range tx.run.listed {

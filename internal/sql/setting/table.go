@@ -6,7 +6,7 @@ var table = []group{
 		autocommit auto_increment_increment auto_increment_offset innodb_lock_wait_timeout lock_wait_timeout
 		long_query_time max_execution_time net_write_timeout sql_notes sql_safe_updates sql_select_limit time_zone transaction_read_only
 		tx_read_only varve_durable_reads varve_import_chunk varve_keep_locks_during_uploads varve_pipeline_hot_rows varve_refuse_warnings varve_shed_hot_rows varve_skip_optimizer_passes
-		varve_store_timeout wait_timeout`},
+		varve_read_from varve_store_timeout wait_timeout`},
 	{honoured, "it chooses a session's roles", `activate_all_roles_on_login varve_roles`},
 	{honoured, "the session of an import acts on it", `varve_import_from varve_import_into varve_import_step`},
 	{honoured, "the planner or the executor acts on it", `

@@ -68,6 +68,17 @@ const pipelineVariable = "varve_pipeline_hot_rows"
 // Journal: journal/load-shedding.md.
 const shedVariable = "varve_shed_hot_rows"
 
+// ReadFromVariable says where a session's autocommit queries and read-only transactions run. By default its account decides.
+//
+// Gain: reads no longer take the owner's processors or link. Each costs a round trip to the owner, shared with others.
+// Off because only a database that an operator has given replicas has any, and a lone read is quicker on the owner.
+// Turn it on for reports, downloads, and more lookups than one node can serve.
+// Journal: journal/replicas.md.
+const ReadFromVariable = "varve_read_from"
+
+// The values of ReadFromVariable.
+const ReadFromOwner, ReadFromReplica, ReadFromAccount = "owner", "replica", "account"
+
 // The values of pipelineVariable. The first two are in the order that makes 0 and 1 mean them.
 const PipelineOff, PipelineOn, PipelineInherit = "OFF", "ON", "INHERIT"
 
@@ -131,6 +142,7 @@ var Define = sync.OnceFunc(func() {
 	// Journal: journal/full-link.md, under "Rows", says why locks are given up; docs/sessions.md has the setting.
 	define(keepLocksVariable, true, types.NewSystemBoolType(keepLocksVariable), int8(0))
 	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, PipelineOff, PipelineOn, PipelineInherit), PipelineInherit)
+	define(ReadFromVariable, true, types.NewSystemEnumType(ReadFromVariable, ReadFromOwner, ReadFromReplica, ReadFromAccount), ReadFromAccount)
 	define(shedVariable, true, types.NewSystemBoolType(shedVariable), int8(1))
 	// Off by default: see write.RefuseWarningsVariable.
 	define(write.RefuseWarningsVariable, true, types.NewSystemBoolType(write.RefuseWarningsVariable), int8(0))

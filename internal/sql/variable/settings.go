@@ -22,6 +22,7 @@ type Settings struct {
 	SkippedPasses []string
 	Pipeline      string
 	DurableReads  string
+	ReadFrom      string
 	Roles         string
 	Staging       Staging
 
@@ -65,6 +66,7 @@ func (s *Set) load() {
 		Autocommit:   on(sql.AutoCommitSessionVar),
 		ReadOnly:     on("transaction_read_only") || on("tx_read_only"),
 		DurableReads: get(durableReadsVariable).(string),
+		ReadFrom:     get(ReadFromVariable).(string),
 		Roles:        get(parse.RolesVariable).(string),
 		Pipeline:     get(pipelineVariable).(string),
 		// Gain: sql_safe_updates refuses an UPDATE or DELETE that may change a whole table by mistake. Not measured.

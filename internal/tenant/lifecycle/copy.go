@@ -106,7 +106,7 @@ func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as
 	made := Copy{Database: system.Database{Name: as, ID: base.NewDatabaseID()}}
 	unfinished := system.Tombstone{Database: made.Database, Dropped: s.now(), Stage: system.Unfinished}
 	settings := state.Settings(from.ID)
-	settings.ReadOnly = false // a copy is made to be written
+	settings.ReadOnly, settings.Replicas = false, 0 // a copy is made to be written, and has no readers yet
 	err = s.System.Apply(ctx, system.Change{
 		Bury: []system.Tombstone{unfinished}, Configure: map[base.DatabaseID]system.Settings{made.ID: settings},
 	})
