@@ -67,6 +67,7 @@ In the partial ones, a node fails only in part: ` + strings.Join(nemesis.Drills(
 	flags.DurationVar(&cfg.Duration, "duration", 3*time.Minute, "how long to go on starting faults")
 	flags.Float64Var(&cfg.Rate, "rate", 500, "commits a second; reads come on top")
 	flags.IntVar(&cfg.QuietTenants, "quiet-tenants", 8, "small databases to load and judge beside the main one, so that nodes have logs to share")
+	flags.IntVar(&cfg.Replicas, "replicas", 0, "replicas to give each database; most sessions then read from them")
 	flags.IntVar(&cfg.Shops, "shops", 4, "groups of clients that run an application's SQL in another database, beside long jobs and an attacker")
 	// Off by default, as on a node: see pipelineVariable in internal/sql/variable/define.go.
 	flags.BoolVar(&cfg.Pipelined, "pipelined", false, "have most sessions pipeline hot rows, and add transactions that queue for a few")

@@ -43,6 +43,7 @@ type Config struct {
 	Shops       int
 	Crowded     bool
 	BusyReads   bool
+	Replicas    int
 	Pipelined   bool
 	Provisional bool          // most sessions set varve_durable_reads = 0, as they also do with Pipelined
 	HotRows     hotrows.Level // of the databases, if the sessions choose nothing
@@ -136,7 +137,7 @@ func (r *run) perform(ctx context.Context, header record.Header) error {
 	load, err := workload.New(workload.Config{
 		Nodes: nodes, Password: r.Password, Database: r.database, Rate: r.Rate, Crowded: r.Crowded, Duration: r.Duration,
 		Pipelined: r.Pipelined, Provisional: r.Provisional || r.Pipelined, HotRows: r.HotRows, BusyReads: r.BusyReads,
-		Seed: r.Seed, Patience: r.Patience, Record: r.record,
+		Replicas: r.Replicas, Seed: r.Seed, Patience: r.Patience, Record: r.record,
 	})
 	if err != nil {
 		return err

@@ -101,6 +101,14 @@ func (a *Application) Prepare(ctx context.Context) error {
 		}
 		return createSchema(ctx, c.conn, a.Database)
 	})
+	if err == nil && a.Replicas > 0 {
+		err = c.persist(func() error {
+			if err := c.connect(""); err != nil {
+				return err
+			}
+			return c.say(a.SetReplicas())
+		})
+	}
 	if err == nil {
 		err = c.persist(func() error { return c.importBallast("photo", ballastRows) })
 	}

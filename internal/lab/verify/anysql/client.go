@@ -154,6 +154,9 @@ func (c *client) connect(database string) (err error) {
 		} else if c.app.Provisional {
 			err = c.say("SET varve_durable_reads = 0")
 		}
+		if err == nil && c.app.Replicas > 0 {
+			err = c.say("SET varve_read_from = 'replica'")
+		}
 	}
 	if err == nil && database != "" && database != c.database {
 		c.database = database

@@ -91,6 +91,9 @@ func (c *client) connect() (err error) {
 	if err == nil && c.w.Pipelined && !c.scripted && c.random.Float64() < pipelinedSessions {
 		err = c.say("SET varve_pipeline_hot_rows = ON")
 	}
+	if err == nil && c.w.Replicas > 0 && !c.scripted && c.random.IntN(4) > 0 {
+		err = c.say("SET varve_read_from = 'replica'")
+	}
 	if err != nil {
 		c.moveOn()
 	}

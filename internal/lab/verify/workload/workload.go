@@ -34,6 +34,7 @@ type Config struct {
 	Rate        float64
 	Crowded     bool          // keep to a few thousand keys, whatever the rate
 	Pipelined   bool          // see pipeline.go
+	Replicas    int           // of the database; most sessions then read from them
 	BusyReads   bool          // many reads meet commits, and no row is bound by the store, so the owner dates commits ahead
 	HotRows     hotrows.Level // of the database; not with Pipelined or Provisional
 	Provisional bool          // most sessions ask for provisional reads; otherwise every read is held to be durable
@@ -113,6 +114,9 @@ func (w *Workload) Prepare(ctx context.Context) error {
 	if w.HotRows != "" {
 		statements = append(statements, fmt.Sprintf("CALL varve.set_hot_rows('%s', '%s')", w.Database, w.HotRows))
 	}
+	if w.Replicas > 0 {
+		statements = append(statements, w.SetReplicas())
+	}
 	return w.persist(ctx, func() error {
 		err := c.connect()
 		for i := 0; i < len(statements) && err == nil; i++ {
@@ -121,6 +125,11 @@ func (w *Workload) Prepare(ctx context.Context) error {
 		c.moveOn()
 		return err
 	})
+}
+
+// SetReplicas returns the statement that gives the database its replicas.
+func (c Config) SetReplicas() string {
+	return fmt.Sprintf("CALL varve.set_replicas('%s', %d)", c.Database, c.Replicas)
 }
 
 // persist calls try until it succeeds, or patience runs out.
