@@ -122,6 +122,7 @@ func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
 	flags.StringVar((*string)(&cfg.Sale), "sale", string(cfg.Sale), "`form` of a mix's sale: interactive, call (one procedure) or packet (one text, from BEGIN to COMMIT)")
 	flags.IntVar(&cfg.Tries, "tries", 0, "times that a mix offers a transaction which is refused; 0 is no limit")
 	flags.StringVar(&cfg.HotRows, "hot-rows", "", "`level` to give each database, as \"varve hot-rows\" does")
+	flags.StringSliceVar(&cfg.ReplicaServers, "replica-server", nil, "`addresses` that take the reads, in sessions that set varve_read_from = 'replica'")
 	flags.Float64Var(&cfg.Rate, "rate", cfg.Rate, "arrivals a second; 0 keeps every connection busy, to find the ceiling")
 	flags.Float64Var(&cfg.ReadRate, "reads", cfg.ReadRate, "reads a second alongside the transactions; 1000 unless the workload is a mix")
 	flags.DurationVar(&cfg.Duration, "duration", cfg.Duration, "how long to measure")

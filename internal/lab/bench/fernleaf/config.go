@@ -73,6 +73,8 @@ type Config struct {
 
 	// HotRows, unless it is empty, is given to each database as "varve hot-rows" would.
 	HotRows string
+	// ReplicaServers, if there are any, take the reads, through sessions of their own that ask for replicas.
+	ReplicaServers []string
 	// Sale and Tries are for a mix. A transaction that has been refused Tries times is given up.
 	// Zero is no limit, except for images and sales of a flooded row.
 	Sale  SaleForm

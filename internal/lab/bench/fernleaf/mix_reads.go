@@ -20,7 +20,7 @@ func (r *run) view(ctx context.Context, number int64, req *request) error {
 	database, photoID := r.pick(random)
 	t, kind := r.tenants[database], random.Float64()
 	gallery, page, customer := r.pickGallery(random), random.Int64N(galleryPlaces/pageRows), 1+random.Int64N(r.Accounts)
-	return r.serve(ctx, t.pool, req, func(c *conn) error {
+	return r.serve(ctx, t.readPool, req, func(c *conn) error {
 		switch {
 		case kind < 0.5:
 			return r.viewPhoto(c, t, photoID)

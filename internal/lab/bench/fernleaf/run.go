@@ -61,7 +61,7 @@ func (r *run) open(ctx context.Context) (err error) {
 			counts: make([]counter, r.Photos+1), revenue: make([]atomic.Int64, r.Accounts+1),
 			customers: make([]customerBooks, r.Accounts+1),
 		}
-		if t.pool, err = newPool(r.Config, t.name, r.distance); err != nil {
+		if err := r.openPools(t); err != nil {
 			return err
 		}
 		r.tenants = append(r.tenants, t)
@@ -79,9 +79,22 @@ func (r *run) open(ctx context.Context) (err error) {
 	return fmt.Errorf("connecting to %v: %w", r.Servers, err)
 }
 
+func (r *run) openPools(t *tenant) (err error) {
+	t.pool, err = newPool(r.Config, t.name, r.distance)
+	t.readPool = t.pool
+	if err != nil || len(r.ReplicaServers) == 0 {
+		return err
+	}
+	cfg := r.Config
+	cfg.Servers, cfg.SessionSetup = r.ReplicaServers, append([]string{"SET varve_read_from = 'replica'"}, r.SessionSetup...)
+	t.readPool, err = newPool(cfg, t.name, r.distance)
+	return err
+}
+
 func (r *run) close() {
 	for _, t := range r.tenants {
 		t.pool.close()
+		t.readPool.close()
 	}
 	if r.admin != nil {
 		r.admin.close()

@@ -22,6 +22,7 @@ type tenant struct {
 	name      string
 	quiet     bool // it is in the half of the databases that gets less traffic
 	pool      *pool
+	readPool  *pool     // the same, unless there are ReplicaServers
 	counts    []counter // of each photo's sales, by id
 	revenue   []atomic.Int64
 	customers []customerBooks
@@ -183,7 +184,7 @@ func (r *run) checkNotes(id int64, got string) error {
 func (r *run) browse(ctx context.Context, number int64) error {
 	database, id := r.pick(r.random(readStream, number))
 	t := r.tenants[database]
-	return r.retry(ctx, t.pool, func(c *conn) error {
+	return r.retry(ctx, t.readPool, func(c *conn) error {
 		_, _, err := r.readCounter(c, t, selectCounter, id)
 		return err
 	})
