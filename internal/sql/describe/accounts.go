@@ -123,58 +123,75 @@ func (r *reader) grantee(name, host string) (*mysql_db.User, error) {
 	return user, nil
 }
 
+func accountName(user, host string) string { return quoteName(user) + "@" + quoteName(host) }
+
+// grant returns no statement if there is nothing to give.
+func grant(names []string, grantable bool, on string, to *mysql_db.User) []string {
+	if len(names) == 0 && !grantable {
+		return nil
+	}
+	return []string{words("GRANT", cmp.Or(strings.Join(names, ", "), "USAGE"), "ON", on, "TO", accountName(to.User, to.Host), choose(grantable, "WITH GRANT OPTION", ""))}
+}
+
 // grants returns the statements that would give an account its privileges and roles.
-func (r *reader) grants(user *mysql_db.User) (rows []row) {
-	add := func(names []string, grantable bool, on string) {
-		if names != nil || grantable || rows == nil {
-			rows = append(rows, row{words("GRANT", cmp.Or(strings.Join(names, ", "), "USAGE"), "ON", on, "TO", user.UserHostToString("`"),
-				choose(grantable, "WITH GRANT OPTION", ""))})
-		}
+func grants(accounts *account.Reader, user *mysql_db.User) []string {
+	names, grantable := privilegeNames(user.PrivilegeSet.ToSlice())
+	if names == nil {
+		names = []string{"USAGE"}
 	}
-	addStatic := func(held []sql.PrivilegeType, on string) {
-		names, grantable := privilegeNames(held)
-		add(names, grantable, on)
-	}
-	addStatic(user.PrivilegeSet.ToSlice(), "*.*")
+	all := grant(names, grantable, "*.*", user)
 	for _, grantable := range []bool{false, true} {
 		if names := user.PrivilegeSet.ToSliceDynamic(grantable); len(names) > 0 {
-			add(names, grantable, "*.*")
+			all = append(all, grant(names, grantable, "*.*", user)...)
 		}
 	}
 	for _, d := range user.PrivilegeSet.GetDatabases() {
-		addStatic(d.ToSlice(), quoteName(d.Name())+".*")
-		for _, t := range d.GetTables() {
-			addStatic(t.ToSlice(), quoteName(d.Name())+"."+quoteName(t.Name()))
-		}
-		for _, routine := range d.GetRoutines() {
-			addStatic(routine.ToSlice(), routine.RoutineType()+" "+quoteName(d.Name())+"."+quoteName(routine.RoutineName()))
-		}
+		all = append(all, grantsOn(d, user)...)
 	}
-	accounts := r.session.Grants().Reader()
 	for _, edge := range accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToHost: user.Host, ToUser: user.User}) {
-		rows = append(rows, row{words("GRANT", edge.FromString("`"), "TO", user.UserHostToString("`"), choose(edge.WithAdminOption, "WITH ADMIN OPTION", ""))})
+		all = append(all, words("GRANT", accountName(edge.FromUser, edge.FromHost), "TO", accountName(user.User, user.Host), choose(edge.WithAdminOption, "WITH ADMIN OPTION", "")))
+	}
+	return all
+}
+
+func grantsOn(d sql.PrivilegeSetDatabase, user *mysql_db.User) (all []string) {
+	add := func(held []sql.PrivilegeType, on string) {
+		names, grantable := privilegeNames(held)
+		all = append(all, grant(names, grantable, on, user)...)
+	}
+	add(d.ToSlice(), quoteName(d.Name())+".*")
+	for _, t := range d.GetTables() {
+		add(t.ToSlice(), quoteName(d.Name())+"."+quoteName(t.Name()))
+	}
+	for _, routine := range d.GetRoutines() {
+		add(routine.ToSlice(), routine.RoutineType()+" "+quoteName(d.Name())+"."+quoteName(routine.RoutineName()))
+	}
+	return all
+}
+
+// grants is SHOW GRANTS.
+func (r *reader) grants(user *mysql_db.User) (rows []row) {
+	for _, statement := range grants(r.session.Grants().Reader(), user) {
+		rows = append(rows, row{statement})
 	}
 	return rows
 }
 
 // createUser returns the statement that would make an account. As in MySQL, it takes SELECT on mysql to see a password's hash.
 func (r *reader) createUser(user *mysql_db.User) string {
-	hash := ""
-	switch {
-	case user.AuthString == "":
-	case !r.seesAllAccounts():
-		hash = "AS '<secret>'"
-	default:
-		hash = "AS " + sqlparser.String(sqlparser.NewStrVal([]byte(user.AuthString)))
-	}
-	return words("CREATE USER", user.UserHostToString("`"), "IDENTIFIED WITH '"+user.Plugin+"'", hash, r.defaultRoles(user), "REQUIRE", requirement(user), choose(user.Locked, "ACCOUNT LOCK", ""))
+	return words("CREATE USER", accountName(user.User, user.Host), identification(user, r.seesAllAccounts()), defaultRoles(r.session.Grants().Reader(), user),
+		"REQUIRE", requirement(user), choose(user.Locked, "ACCOUNT LOCK", ""))
 }
 
-func (r *reader) defaultRoles(user *mysql_db.User) string {
-	accounts := r.session.Grants().Reader()
+func identification(user *mysql_db.User, showHash bool) string {
+	hash := choose(showHash, sqlparser.String(sqlparser.NewStrVal([]byte(user.AuthString))), "'<secret>'")
+	return words("IDENTIFIED WITH '"+user.Plugin+"'", choose(user.AuthString != "", "AS "+hash, ""))
+}
+
+func defaultRoles(accounts *account.Reader, user *mysql_db.User) string {
 	var names []string
 	for _, edge := range account.ActiveRoles(accounts, user, "") {
-		names = append(names, edge.FromString("`"))
+		names = append(names, accountName(edge.FromUser, edge.FromHost))
 	}
 	return choose(names != nil && account.HasDefaultRoles(user), "DEFAULT ROLE "+strings.Join(names, ","), "")
 }
