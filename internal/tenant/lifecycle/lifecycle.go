@@ -1,4 +1,4 @@
-// Package lifecycle restores databases to a point in time, and branches, undrops and renames them.
+// Package lifecycle restores databases to a point in time, and branches, undrops, renames, backs up and recovers them.
 // It also schedules their garbage collection (GC).
 //
 // It joins two records. The system database says which databases exist, and each
@@ -21,7 +21,9 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/checkpoint"
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -64,6 +66,11 @@ type Config struct {
 	// recognise, such as a paused job. Clean then starts to remove that. No client may ever come to cause it.
 	HasLeftovers func(context.Context, db.Reader) (bool, error)
 	Clean        func(context.Context, base.DatabaseID) error
+	// These are for backups and recoveries. Grants returns the statements that give the rights on a database.
+	Grants   func(_ *system.State, database string) []string
+	Address  string // the objstore.AddressHash of the node's own store
+	Sizes    checkpoint.Sizes
+	Switches kv.Span // see salvage.Search
 }
 
 // Manager carries out those operations on one node. It is safe for concurrent use.

@@ -20,7 +20,7 @@ func (s *Manager) Size(ctx context.Context, id base.DatabaseID) (activity.Size, 
 	if err != nil {
 		return activity.Size{}, err
 	}
-	size, err := ledger.Open(pack.NewStore(store, s.Env.Cache, m.Lineage), m.Checkpoint).Size(ctx, m.Inherited())
+	size, err := ledger.Open(pack.NewStore(s.Env.StoreOf(m), s.Env.Cache, m.Lineage), m.Checkpoint).Size(ctx, m.Inherited())
 	for _, a := range m.Archives {
 		var live int64
 		if a.Last.Seq > m.Checkpoint.Commit.Seq {

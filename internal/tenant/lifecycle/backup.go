@@ -1,0 +1,124 @@
+package lifecycle
+
+import (
+	"context"
+	"encoding/json"
+	"reflect"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// backupGrace is how long a backup keeps an edition whole after it has been replaced.
+const backupGrace = 10 * time.Minute
+
+// BackupRequest asks for one round of a backup.
+type BackupRequest struct {
+	Database, URL string
+	// Retention, unless it is zero, is how much history the backup is to keep from now on.
+	Retention time.Duration
+	Following bool
+}
+
+// Backup brings the backup of a database, which may have been dropped, up to the present.
+func (s *Manager) Backup(ctx context.Context, r BackupRequest) (backup.Result, error) {
+	store, err := s.Env.Stores.At(ctx, r.URL)
+	if err != nil {
+		return backup.Result{}, err
+	}
+	source, request, err := s.describeBackup(ctx, r)
+	if err != nil {
+		return backup.Result{}, err
+	}
+	if opened := s.Host.Opened(source.ID); opened != nil && r.Following { // which must not count as use, or it would never be idle
+		return store.Update(ctx, unexpired{opened.DB(), s, r.Database}, request)
+	} else if m := s.backupOfClosed(ctx, store, source.ID, request); m != nil {
+		return backup.Result{Manifest: m}, nil
+	}
+	d, err := s.open(ctx, source.ID)
+	if err != nil {
+		return backup.Result{}, err
+	}
+	return store.Update(ctx, unexpired{d, s, r.Database}, request)
+}
+
+func (s *Manager) describeBackup(ctx context.Context, r BackupRequest) (source system.Database, request backup.Request, _ error) {
+	state, err := s.System.Refresh(ctx)
+	if err != nil {
+		return source, request, err
+	}
+	if source, err = find(state, r.Database, present); err != nil {
+		return source, request, err
+	}
+	request = backup.Request{
+		Description: backup.Description{Name: source.Name, Format: state.ClusterVersion(), Grants: s.Grants(state, source.Name)},
+		Retention:   r.Retention, AtLeast: state.Retention(source.ID, s.Retention), AtFirst: system.DefaultRetention,
+		Following: r.Following, Grace: backupGrace,
+	}
+	request.Settings, err = json.Marshal(state.Settings(source.ID))
+	return source, request, err
+}
+
+// backupOfClosed returns the manifest of a following backup if it seems to lack nothing, and nobody has
+// the database open. It goes by hints, since the next round makes up for a wrong one.
+func (s *Manager) backupOfClosed(ctx context.Context, store *backup.Store, id base.DatabaseID, r backup.Request) *backup.Manifest {
+	if !r.Following {
+		return nil
+	}
+	stored, err := manifest.Listed(ctx, s.Env.StoreFor(id), id)
+	if err != nil || !stored.Released() {
+		return nil
+	}
+	m, err := store.Recent(ctx, id)
+	if err != nil || m.Latest == nil || m.Latest.Number > stored.Number || m.Latest.Archived != stored.Archived || !reflect.DeepEqual(m.Description, r.Description) {
+		return nil
+	}
+	return m
+}
+
+// unexpired is a database whose cuts fail once its retention has ended after a drop. It is then emptied, by a commit that must reach no backup.
+type unexpired struct {
+	*db.DB
+	manager *Manager
+	name    string
+}
+
+func (u unexpired) Cut(ctx context.Context) (backup.Cut, error) {
+	cut, err := u.DB.Cut(ctx)
+	if err != nil {
+		return cut, err
+	}
+	if err = u.manager.checkNotExpired(ctx, u.ID(), u.name); err != nil {
+		cut.Release()
+	}
+	return cut, err
+}
+
+// BackupProgress returns that of the round under way, or nil. It fails on a node that cannot open the database.
+func (s *Manager) BackupProgress(ctx context.Context, database, url string) (*backup.Progress, error) {
+	store, err := s.Env.Stores.At(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	d, err := s.openNamed(ctx, database)
+	if err != nil {
+		return nil, err
+	}
+	return store.Progress(d.ID()), nil
+}
+
+func (s *Manager) openNamed(ctx context.Context, name string) (*db.DB, error) {
+	state, err := s.System.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, err := find(state, name, present)
+	if err != nil {
+		return nil, err
+	}
+	return s.open(ctx, found.ID)
+}

@@ -1,0 +1,116 @@
+package lifecycle_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// withVault runs a test on a node for which every URL leads to one other store.
+func withVault(t *testing.T, test func(r *rig, vault *simstore.Store)) {
+	synctest.Test(t, func(t *testing.T) {
+		vault, cfg := simstore.New(simstore.NewMemory(), 1), dbtest.NewEnv(t, simstore.NewMemory()).EnvConfig
+		t.Cleanup(vault.Close)
+		cfg.OpenStore = func(context.Context, string) (objstore.Bucket, error) { return vault.Bucket("node"), nil }
+		r := newRig(t, db.NewEnv(cfg), db.Options{}, time.Hour)
+		r.Grants = func(*system.State, string) []string { return nil }
+		test(r, vault)
+	})
+}
+
+func (r *rig) touch(name string) {
+	_, err := r.open(name).Commit(r.ctx, kv.Batch{Writes: []kv.Write{{Key: []byte("key"), Value: kv.NewValue([]byte(name))}}})
+	r.must(err)
+}
+
+func (r *rig) backUp(name string, following bool) backup.Result {
+	r.t.Helper()
+	result, err := r.Backup(r.ctx, lifecycle.BackupRequest{Database: name, Following: following})
+	r.must(err)
+	return result
+}
+
+func TestTheEmptyingOfAnExpiredDatabaseReachesNoBackup(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		shop := system.Database{Name: "shop", ID: r.create("shop").ID()}
+		r.touch("shop")
+		r.backUp("shop", false)
+		r.beforeOpen.Store(new(func() {
+			expired := system.Tombstone{Database: shop, Stage: system.Expired}
+			r.must(r.System.Apply(r.ctx, system.Change{Unlink: []system.Database{shop}, Bury: []system.Tombstone{expired}}))
+		}))
+		if _, err := r.Backup(r.ctx, lifecycle.BackupRequest{Database: "shop"}); !errors.Is(err, lifecycle.ErrNotFound) {
+			r.t.Errorf("a round that was overtaken by the expiry gave %v", err)
+		}
+	})
+}
+
+func TestANameStandsForTheBackupThatStillHasIt(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.backUp("shop", false)
+		r.must(r.Rename(r.ctx, "shop", "", "old", false))
+		want := r.create("shop").ID()
+		r.backUp("shop", false)
+		time.Sleep(time.Second)
+		r.backUp("old", false)
+		got, err := r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "copy", At: backup.End})
+		if err != nil || got.Source != want || got.ID == want {
+			r.t.Errorf("recovered %v from %v, not from %v: %v", got.ID, got.Source, want, err)
+		}
+	})
+}
+
+func TestOnlyAFollowingBackupThatLacksACommitLags(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		d := r.create("shop")
+		expect := func(when string, least, most time.Duration) {
+			time.Sleep(40 * time.Second)
+			if lag := d.BackupLag(); lag < least || lag > most {
+				r.t.Errorf("%s, the lag is %v", when, lag)
+			}
+		}
+		r.touch("shop")
+		r.backUp("shop", true)
+		expect("with nothing new", 0, 0)
+		r.touch("shop")
+		expect("after a commit", 80*time.Second, 85*time.Second)
+		r.backUp("shop", false)
+		r.touch("shop")
+		expect("once it no longer follows", 0, 0)
+	})
+}
+
+func TestNothingComesToDependOnADatabaseThatIsBeingRecovered(t *testing.T) {
+	withVault(t, func(r *rig, vault *simstore.Store) {
+		d := r.create("shop")
+		r.touch("shop")
+		r.must(d.Checkpoint(r.ctx))
+		r.backUp("shop", false)
+		_, err := r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "copy", At: backup.End})
+		r.must(err)
+		vault.SetOutage("node", simstore.Refuse)
+		if _, err := r.Branch(r.ctx, "copy", "branch"); !errors.Is(err, db.ErrRecovering) {
+			r.t.Errorf("a branch gave %v", err)
+		}
+		if _, err := r.Backup(r.ctx, lifecycle.BackupRequest{Database: "shop"}); !errors.Is(err, backup.ErrUnreachable) {
+			r.t.Errorf("a backup in an outage gave %v", err)
+		}
+		time.Sleep(time.Hour) // in which an idle database would be closed
+		vault.SetOutage("node", simstore.NoOutage)
+		time.Sleep(5 * time.Minute)
+		_, err = r.Branch(r.ctx, "copy", "branch")
+		r.must(err)
+	})
+}
