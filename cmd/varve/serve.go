@@ -136,6 +136,11 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 		"off by default under a systemd unit that filters system calls")
 	options.cluster.addFlags(flags)
 	flags.DurationVar(&options.longQueryTime, "long-query-time", variable.DefaultSlowAfter, "how long a statement of this node's clients may take before it is logged as slow")
+	// Gain: an account with SUPER cannot send the data anywhere else, nor have a node open any other address or directory. Not measured.
+	// Off because only the operator knows where backups go, and SUPER can drop or replace every database anyway.
+	// Turn it on, alike on every node, if anybody has SUPER who may not log in to the nodes' machines.
+	// Journal: journal/backups.md.
+	flags.StringSliceVar(&options.BackupStores, "backup-stores", nil, "`URLs` within which backups and recoveries must stay; by default they may name any store")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&options.logFormat, "log-format", "text", "`format` of the log, on standard error: text or json")
 	addLabFlags(cmd, &options)

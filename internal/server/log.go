@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,23 +60,28 @@ func (p *Process) commands() map[string]session.Command {
 	p.addUpgradeCommands(commands)
 	p.addFeedCommands(commands)
 	for name, command := range commands {
-		if run := command.Run; !slices.Contains(queries, name) {
-			command.Run = func(ctx context.Context, args []string) ([][]string, error) {
-				began := time.Now()
-				rows, err := run(ctx, args)
-				caller := session.CallerOf(ctx)
-				log := p.cfg.Logger.With("account", caller.Account, "client", caller.Client, "command", name, "args", args, "took", time.Since(began).Round(time.Millisecond))
-				if err == nil {
-					log.Info("an administrator's command is done")
-				} else if !isElsewhere(err) {
-					log.Warn("an administrator's command failed", "err", err)
-				}
-				return rows, err
-			}
+		if !slices.Contains(queries, name) {
+			command.Run = p.logged(name, command.Run)
 			commands[name] = command
 		}
 	}
+	maps.Copy(commands, p.backupCommands()) // which check their arguments before they log them
 	return commands
+}
+
+func (p *Process) logged(name string, run procedure) procedure {
+	return func(ctx context.Context, args []string) ([][]string, error) {
+		began := time.Now()
+		rows, err := run(ctx, args)
+		caller := session.CallerOf(ctx)
+		log := p.cfg.Logger.With("account", caller.Account, "client", caller.Client, "command", name, "args", args, "took", time.Since(began).Round(time.Millisecond))
+		if err == nil {
+			log.Info("an administrator's command is done")
+		} else if !isElsewhere(err) {
+			log.Warn("an administrator's command failed", "err", err)
+		}
+		return rows, err
+	}
 }
 
 func isElsewhere(err error) bool {

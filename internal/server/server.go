@@ -74,6 +74,9 @@ type Config struct {
 	// HotRows is for the databases that have no level of their own.
 	// Off by default: see package hotrows.
 	HotRows hotrows.Level
+	// BackupStores, unless it is empty, confines backups and recoveries.
+	// Off by default: see --backup-stores in cmd/varve/serve.go.
+	BackupStores []string
 
 	RootPassword   string // for a new store
 	TLS            *tls.Config
@@ -125,6 +128,7 @@ type Process struct {
 	monitor    *metrics.Monitor
 	gatherer   *status.Gatherer
 	webLogins  accountSync
+	grants     atomic.Pointer[grantIndex]
 
 	named     atomic.Bool // system has been set, so the log may use it
 	started   atomic.Bool // it has served, or is waiting for the store or its turn
@@ -262,7 +266,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	env := db.NewEnv(db.EnvConfig{
 		Store: p.store, Cache: p.cache, Owner: takeover.NewOwnerURL(advertise(p.HTTPAddr)),
 		MemtableBytes: shares.memtables, UploadBytes: shares.uploads, Logger: cfg.Logger, Version: new(version.Gate),
-		Sharing: cfg.sharing(),
+		Sharing: cfg.sharing(), OpenStore: p.openOtherStore,
 	})
 	p.onClose(func() {
 		closing, cancel := context.WithTimeout(context.Background(), logCloseLimit)
@@ -283,6 +287,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	p.lifecycleManager = lifecycle.Start(lifecycle.Config{
 		Env: env, Host: p.host, System: p.system, Retention: cfg.Retention, Placed: p.placedHere,
 		HasLeftovers: storage.HasLeftovers, Clean: p.clean,
+		Grants: p.grantsOn, Address: objstore.AddressHash(cfg.Bucket), Sizes: cfg.Options.Sizes, Switches: catalog.Jobs,
 	})
 	p.onClose(p.lifecycleManager.Close)
 	p.startMonitor(mux, env)

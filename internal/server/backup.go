@@ -1,0 +1,116 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/stores"
+	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+)
+
+// backupCommands are the procedures behind varve backup and varve recover: see docs/backups.md.
+func (p *Process) backupCommands() map[string]session.Command {
+	progress := []string{"done_bytes", "total_bytes"}
+	return map[string]session.Command{
+		"backup": {Args: 2, Optional: 2, Run: p.withURL(1, p.backup),
+			Columns: []string{"name", "id", "last_commit", "last_commit_time", "until", "periods", "copied_bytes"}},
+		"recover": {Args: 3, Optional: 2, Run: p.withURL(1, p.logged("recover", p.recoverDatabase)),
+			Columns: []string{"name", "id", "last_commit", "last_commit_time", "source_id", "lost", "grants"}},
+		"backup_accounts": {Args: 1, Columns: []string{"name", "id"}, Run: p.withURL(0, p.storeRoster)},
+		"backup_roster":   {Args: 1, Columns: []string{"json"}, Run: p.withURL(0, p.logged("backup_roster", p.readRoster))},
+		"backup_progress": {Args: 2, Columns: progress, Run: p.withURL(1, func(ctx context.Context, args []string) ([][]string, error) {
+			return progressRow(p.lifecycleManager.BackupProgress(ctx, args[0], args[1]))
+		})},
+		"recovery_progress": {Args: 1, Columns: progress, Run: coded(func(ctx context.Context, args []string) ([][]string, error) {
+			return progressRow(p.lifecycleManager.RecoveryProgress(ctx, args[0]))
+		})},
+	}
+}
+
+// openOtherStore is the only way in which a node comes to use a store that is not its own.
+func (p *Process) openOtherStore(ctx context.Context, url string) (objstore.Bucket, error) {
+	if err := stores.CheckShareable(url); err != nil {
+		return nil, err
+	}
+	if err := stores.CheckWithin(url, p.cfg.BackupStores); err != nil && len(p.cfg.BackupStores) > 0 {
+		return nil, fmt.Errorf("--backup-stores refuses the %w", err)
+	}
+	bucket, err := stores.Open(context.WithoutCancel(ctx), url)
+	if err == nil {
+		caller := session.CallerOf(ctx)
+		p.cfg.Logger.Info("using another store, for backups or recoveries", "url", url, "account", caller.Account, "client", caller.Client)
+	}
+	return bucket, err
+}
+
+// withURL opens the store that an argument names before anything can log that, since one that is refused may hold a secret.
+func (p *Process) withURL(argument int, run procedure) procedure {
+	return coded(func(ctx context.Context, args []string) ([][]string, error) {
+		if _, err := p.lifecycleManager.Env.Stores.At(ctx, args[argument]); err != nil {
+			return nil, sqlerr.WrongArguments.New("%v", err)
+		}
+		rows, err := run(ctx, args)
+		if errors.Is(err, backup.ErrRefused) || errors.Is(err, objstore.ErrRejected) {
+			err = sqlerr.WrongArguments.New("%v", err)
+		}
+		return rows, err
+	})
+}
+
+// isMode reads an argument that is either one word or empty.
+func isMode(argument, word string) (bool, error) {
+	if argument != "" && argument != word {
+		return false, fmt.Errorf("%w: the last argument must be %q or empty", lifecycle.ErrInvalid, word)
+	}
+	return argument == word, nil
+}
+
+// backup takes a database, a URL, a retention, and "follow".
+func (p *Process) backup(ctx context.Context, args []string) (_ [][]string, err error) {
+	request := lifecycle.BackupRequest{Database: args[0], URL: args[1]}
+	if request.Following, err = isMode(args[3], "follow"); err == nil && args[2] != "" {
+		request.Retention, err = lifecycle.ParseRetention(args[2])
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, err := p.lifecycleManager.Backup(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	last := r.Latest.Archived
+	return [][]string{{r.Name, r.Latest.DB.String(), fmt.Sprint(last.Seq), last.Time.String(), r.Periods.Until().String(), r.Periods.String(), fmt.Sprint(r.CopiedBytes)}}, nil
+}
+
+// recoverDatabase takes a database, a URL, the new name, a time, and "read-only".
+func (p *Process) recoverDatabase(ctx context.Context, args []string) (_ [][]string, err error) {
+	request := lifecycle.RecoveryRequest{Database: args[0], URL: args[1], As: args[2], At: backup.End}
+	if request.ReadOnly, err = isMode(args[4], "read-only"); err == nil && args[3] != "" {
+		request.At, err = parseTime(args[3], p.system.Now())
+	}
+	if err := cmp.Or(err, tenant.CheckName(request.As)); err != nil {
+		return nil, err
+	}
+	r, err := p.lifecycleManager.Recover(ctx, request)
+	lost := ""
+	if r.Obstacle != "" {
+		lost = fmt.Sprintf("commit %d is lost, since %s; so are the later ones, of which the last known is number %d, at %v", r.Last.Seq+1, r.Obstacle, r.Known.Seq, r.Known.Time)
+	}
+	rows, err := copyRow(r.Copy, err)
+	return [][]string{append(rows[0], r.Source.String(), lost, strings.Join(r.Grants, ";\n"))}, err
+}
+
+func progressRow(p *backup.Progress, err error) ([][]string, error) {
+	if p == nil {
+		return nil, err
+	}
+	return [][]string{{fmt.Sprint(p.Done.Load()), fmt.Sprint(p.Total.Load())}}, nil
+}
