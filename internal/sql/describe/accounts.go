@@ -47,11 +47,11 @@ func ofAccounts(list string, rowsOf func(*mysql_db.User) []row) *listing {
 		}
 		own, seesAll := r.account(), r.seesAllAccounts()
 		accounts := r.session.Grants().Reader()
-		accounts.VisitUsers(func(user *mysql_db.User) {
-			if seesAll || own != nil && user.User == own.User && user.Host == own.Host {
-				rows = append(rows, rowsOf(user)...)
-			}
-		})
+		if seesAll {
+			accounts.VisitUsers(func(user *mysql_db.User) { rows = append(rows, rowsOf(user)...) })
+		} else if own != nil {
+			rows = rowsOf(own)
+		}
 		slices.SortStableFunc(rows, func(a, b row) int { return strings.Compare(a[0].(string), b[0].(string)) })
 		return rows, nil
 	}}
