@@ -26,8 +26,8 @@ The owner already knows every change that it has tried. All that it lacks is pro
 It refuses a copy that lacks any change that it has tried, even one in doubt. An extension is therefore exactly as good as a read, and no promise changes.
 One slot answers all nodes for 3 s, which they take off their 30. Release 0.2.0 takes no slot, so nothing is extended before `varve upgrade`.
 
-A retry that finds its own bytes in a slot proves only the time of the *first* try. That, a change before step 1, and an extension past a change in doubt are planted bugs.
-Step 2 has no test, and none of this has been model-checked.
+A retry that finds its own bytes in a slot proves only the time of the *first* try. That, leaving out step 1 or 2, and an extension past a change in doubt are planted bugs.
+None of this has been model-checked.
 
 ## Result
 The same trial, once, on three real nodes. Commits in each 5 s, through the outage and for 10 s after it:

@@ -132,3 +132,19 @@ func TestASlotThatWasWonLongAgoExtendsNoCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOwnerThatTakesItsSlotAfterItsSuccessorExtendsNoCopy(t *testing.T) {
+	runSuccession(t, func(t *testing.T, s succession) {
+		s.startInOutage()
+		way := new(partlyOut)
+		way.lease.Store(true)
+		late := s.startCurrent("b-2", way)
+		way.system.Store(true)
+		update(t, s.startCurrent("c-3", new(partlyOut)), revoke())
+		way.lease.Store(false)
+		time.Sleep(time.Minute)
+		if _, err := late.Get(t.Context()); err == nil {
+			t.Error("the old copy is in use again")
+		}
+	})
+}
