@@ -154,3 +154,13 @@ func (d *disk) held() map[base.DatabaseID]int64 {
 	}
 	return held
 }
+
+// DenseRoom returns how far Dense entries are from taking half of the disk. Up to there, more of them displace no others.
+func (c *Cache) DenseRoom() int64 {
+	if c.disk == nil {
+		return 0
+	}
+	c.disk.mu.Lock()
+	defer c.disk.mu.Unlock()
+	return c.disk.limitBytes/2 - c.disk.queues.chargeBytes[denseQueue]
+}

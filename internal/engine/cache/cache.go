@@ -73,7 +73,7 @@ type Source struct {
 	// Decode checks stored bytes against the pointer's checksum and returns the
 	// form that is kept in memory, which may alias them.
 	Decode func(stored []byte) ([]byte, error)
-	// IsDense, if it is not nil, says whether an entry that was asked for as Point is Dense.
+	// IsDense, if it is not nil, says whether an entry that was asked for as Point, and had to be fetched, is Dense.
 	IsDense func(decoded []byte) bool
 }
 

@@ -3,7 +3,9 @@ package db
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -107,6 +109,9 @@ func newWarmer(t *tenure, a *archiver) *warmer {
 func (w *warmer) run() {
 	defer w.env.Cache.Own(w.log.Lineage)()
 	w.warmUp()
+	var loading sync.WaitGroup
+	defer loading.Wait()
+	loading.Go(w.levelLoop)
 
 	var due <-chan time.Time
 	for inUse := w.inUse; ; {
@@ -137,6 +142,22 @@ func (w *warmer) warmUp() {
 		w.logger.Info("cache is warm", "took", time.Since(start).Round(time.Millisecond), "bytes", w.loadedBytes.Load())
 	}
 	w.warm.Store(true)
+}
+
+// levelLoop loads the levels of the tree that lookups keep missing, each at most once.
+func (w *warmer) levelLoop() {
+	for loaded := math.MaxInt; loaded > 1; {
+		select {
+		case <-w.pages.Missed():
+		case <-w.ctx.Done():
+			return
+		}
+		t := btree.Open(w.pages, w.chain.Current().Checkpoint.Data)
+		if level := t.DueLevel(loaded); level > 0 {
+			loaded = level
+			w.warn("could not load the upper levels", t.LoadLevel(objstore.WithPriority(w.ctx, objstore.PriorityWarmUp), level))
+		}
+	}
 }
 
 func (w *warmer) pause() time.Duration {

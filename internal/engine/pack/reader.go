@@ -41,11 +41,18 @@ const (
 	ForDisk
 	// ThroughDisk pages are returned, and cached on disk alone.
 	ThroughDisk
+	// InteriorForDisk is ForDisk for interior pages.
+	InteriorForDisk
 )
 
+func (u Use) isOnlyForDisk() bool { return u == ForDisk || u == InteriorForDisk }
+
 func (u Use) class() cache.Class {
-	if u == ForQuery || u == ForDisk || u == ThroughDisk {
+	switch u {
+	case ForQuery, ForDisk, ThroughDisk:
 		return cache.Point
+	case InteriorForDisk:
+		return cache.Dense
 	}
 	return cache.Scan
 }
@@ -85,7 +92,7 @@ func (r *Reader) ReadEach(ctx context.Context, ptrs []Pointer, use Use) ([]Resul
 	pages := make([]Result, len(ptrs))
 	var onDisk, cold []want
 	for i, ptr := range ptrs {
-		if ptr.IsZero() || use == ForDisk && r.store.cache.Contains(r.store.key(ptr)) {
+		if ptr.IsZero() || use.isOnlyForDisk() && r.store.cache.Contains(r.store.key(ptr)) {
 			continue
 		}
 		switch pages[i].Page = r.store.Cached(ptr); {
@@ -210,7 +217,7 @@ func (r *Reader) fetch(ctx context.Context, e extent, use Use) error {
 	for _, w := range e {
 		turn.Spend(ctx, int(w.Length))
 		block := e.block(data, w)
-		if use == ForDisk {
+		if use.isOnlyForDisk() {
 			r.store.cache.Put(r.store.key(w.Pointer), use.class(), block, nil)
 			continue
 		}

@@ -25,6 +25,7 @@ type Store struct {
 	lineage   layout.Lineage
 	readAhead Budget
 	corrupt   negativeCache
+	misses    misses
 	// cachesRows is set once a row has been cached or found there. Until then checkpoints do not look for any.
 	cachesRows atomic.Bool
 
@@ -36,7 +37,10 @@ type Store struct {
 
 // NewStore returns the pages of the database with the given lineage.
 func NewStore(c *objstore.Client, cache *cache.Cache, l layout.Lineage) *Store {
-	return &Store{client: c, cache: cache, lineage: l, readAhead: Budget{semaphore.NewWeighted(readAheadBytes), cache.ReadAhead()}}
+	return &Store{
+		client: c, cache: cache, lineage: l, readAhead: Budget{semaphore.NewWeighted(readAheadBytes), cache.ReadAhead()},
+		misses: misses{signal: make(chan struct{}, 1)},
+	}
 }
 
 // ReadAhead returns the budget, in bytes, that the database's scans share.
@@ -110,7 +114,10 @@ func (s *Store) get(ctx context.Context, ptr Pointer, class cache.Class, workers
 			defer workers.Leave()
 			return s.decode(ptr, block)
 		},
-		IsDense: isDense,
+		IsDense: func(fetched []byte) bool {
+			s.misses.count(ctx, fetched)
+			return isDense(fetched)
+		},
 	})
 }
 
