@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/bundle"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -33,6 +34,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
 		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VSYS": p.fallbackSlot, "VNUM": p.reservation, "VBAK": p.backupLink,
+		"VHOB": p.heatMap, "VBUN": p.bundle,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
@@ -189,9 +191,20 @@ func (p printer) chunk(object []byte) error {
 }
 
 func (p printer) heatMap(object []byte) error {
-	_, err := btree.DecodeHeatMap(object)
+	_, bundles, err := bundle.DecodeMap(object)
 	if err == nil {
 		p.line("heat map of %d bytes", len(object))
+		for _, b := range bundles {
+			p.line("bundle %v", b.ID)
+		}
+	}
+	return err
+}
+
+func (p printer) bundle(object []byte) error {
+	n, err := bundle.Count(object)
+	if err == nil {
+		p.line("bundle of %d interior pages, %d rows, %d filters and %d other pages", n[pack.InteriorItem], n[pack.RowItem], n[pack.FilterItem], n[pack.LeafItem])
 	}
 	return err
 }
