@@ -104,6 +104,11 @@ func newWarmer(t *tenure, a *archiver) *warmer {
 	return &warmer{tenure: t, archiver: a, inUse: newSignal(), handovers: make(chan chan error, 1)}
 }
 
+// IsWarming reports whether the last owner's working set is still being loaded.
+func (d *DB) IsWarming() bool {
+	return !d.warmer.warm.Load() && d.chain.Current().Heat != manifest.HeatRef{}
+}
+
 // run warms the cache, and only then starts to record what is in it, so
 // that a cold cache does not replace a good map with a poor one.
 func (w *warmer) run() {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/ledger"
@@ -13,6 +15,8 @@ import (
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
 )
+
+const warmPatience = time.Minute
 
 // sweepIsDue is true soon after an epoch has ended, and again from time to time:
 // a paused writer may wake at any moment and finish an upload.
@@ -28,6 +32,11 @@ func (c *Collector) sweepIsDue(epoch base.Epoch, p Policy) bool {
 // of theirs that it does not know. Our own epoch's unknown objects are spared,
 // since they may be on their way to being published.
 func (c *Collector) sweep(ctx context.Context, d *db.DB, r *Report) error {
+	// It lists every pack, just when a new owner is shortest of processor time. So it goes behind statements and, for a while, warming.
+	for waited := time.Duration(0); waited < warmPatience && d.IsWarming(); waited += time.Second {
+		_ = clock.Sleep(ctx, time.Second) // the checkpoint reports that
+	}
+	ctx = c.env.Cache.Yielding(ctx)
 	if err := d.Checkpoint(ctx); err != nil {
 		return err
 	}
