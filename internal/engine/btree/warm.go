@@ -22,20 +22,28 @@ const (
 	warmWorkers    = 4
 )
 
-// Warm loads what holds a map's keys, the hottest first: the upper levels, then what was in memory,
-// then onto disk what had been read from there, and then the rest. Each stage keeps to
-// the database's part of the node's budget. It counts in loaded the stored bytes of the leaves that it has fetched.
+// Warm loads what holds a map's keys, the hottest first. It counts in loaded the stored bytes of the leaves that it has fetched.
 func (t Tree) Warm(ctx context.Context, m HeatMap, loaded *atomic.Int64) error {
-	if t.root.Level == 0 {
-		return nil
+	if err := t.WarmUpperLevels(ctx, m); err != nil {
+		return err
 	}
-	ctx = t.pages.Yielding(ctx)
+	return t.WarmLeaves(ctx, m, loaded)
+}
+
+// WarmUpperLevels is the first part of Warm.
+func (t Tree) WarmUpperLevels(ctx context.Context, m HeatMap) error {
+	stage := warming{heat: cache.Cold, loaded: new(atomic.Int64)}
+	return stage.run(ctx, t, m)
+}
+
+// WarmLeaves is the rest of Warm. It loads what was in memory, then onto disk what had been read
+// from there, and then the rest. Each stage keeps to the database's part of the node's budget.
+func (t Tree) WarmLeaves(ctx context.Context, m HeatMap, loaded *atomic.Int64) error {
 	diskRoom, hotUse := t.pages.Room(cache.Warm), pack.ForDisk
 	if t.pages.FillsMemory() {
 		hotUse = pack.ForQuery
 	}
 	for _, stage := range []warming{
-		{heat: cache.Cold},
 		{heat: cache.Hot, use: hotUse, roomBytes: t.pages.Room(cache.Hot)},
 		{heat: cache.Reused, use: pack.ForDisk, roomBytes: diskRoom},
 		{heat: cache.Warm, use: pack.ForDisk, roomBytes: diskRoom},
@@ -72,11 +80,14 @@ type warmBatch struct {
 }
 
 func (w *warming) run(ctx context.Context, t Tree, m HeatMap) error {
+	if t.root.Level == 0 {
+		return nil
+	}
 	w.tree, w.workers = t, pack.NewGate(warmWorkers)
 	for range t.root.Level {
 		w.cursors = append(w.cursors, m.cursor())
 	}
-	w.loads, ctx = errgroup.WithContext(ctx)
+	w.loads, ctx = errgroup.WithContext(t.pages.Yielding(ctx))
 	w.loads.SetLimit(1 + warmBatches)
 	w.loads.Go(func() error {
 		defer w.flush(ctx)

@@ -74,7 +74,7 @@ func (f fixture) loadSamples(dir string) {
 		f.must(f.Client.Create(f.Context(), name, data, nil))
 	}
 	s := f.node(1 << 20)
-	s.Load(f.Context(), refs, new(atomic.Int64))
+	s.load(f.Context(), refs, new(atomic.Int64))
 	for it, want := range samples {
 		if got := s.pages.Export(it); string(got) != string(want) {
 			f.Errorf("%s has %q for %q", dir, got, want)

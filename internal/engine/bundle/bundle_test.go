@@ -59,7 +59,7 @@ func (f fixture) leaf() (pack.Item, []byte) {
 func (f fixture) inherit(to, from *Set) *Set {
 	_, refs, err := DecodeMap(from.EncodeMap(btree.HeatMap{}))
 	f.must(err)
-	to.Load(f.Context(), refs, new(atomic.Int64))
+	to.load(f.Context(), refs, new(atomic.Int64))
 	return to
 }
 
@@ -83,7 +83,7 @@ func TestPageThatDoesNotMatchItsPointerIsNotCached(t *testing.T) {
 		f.must(f.Client.Create(f.Context(), layout.Bundle(f.Lineage.DB, ref.ID), encode(contents, data), nil))
 		for _, diskBytes := range []int64{0, 64 << 20} {
 			s := f.node(diskBytes)
-			s.Load(f.Context(), []Ref{ref}, new(atomic.Int64))
+			s.load(f.Context(), []Ref{ref}, new(atomic.Int64))
 			if !s.pages.Has(honest) || s.pages.Has(impostor) || len(s.bundles) > 0 {
 				f.Errorf("with a disk of %d: cached %v and %v, and kept %d bundles", diskBytes, s.pages.Has(honest), s.pages.Has(impostor), len(s.bundles))
 			}

@@ -21,7 +21,7 @@ import (
 // A heat map that has bundles is stored inside another envelope, with their list:
 //
 //	list     | length uvarint, heat map | a block of refs |
-//	ref      | object id | contents' length uvarint, checksum u64 | data's likewise | live bytes uvarint | count uvarint, heat u8 ... |
+//	ref      | object id | contents' length uvarint, checksum u64 | data's likewise | live bytes uvarint | urgent u8 | count uvarint, heat u8 ... |
 var (
 	format     = codec.Format{Magic: "VBUN", Version: 1}
 	listFormat = codec.Format{Magic: "VHOB", Version: 1}
@@ -41,6 +41,7 @@ type Ref struct {
 	contents, data part
 	heats          []byte // a cache.Heat for each item. Cold ones are dead.
 	liveBytes      int64
+	urgent         byte // 1 if some live item is not a leaf
 }
 
 type part struct {
@@ -123,7 +124,7 @@ func (s *Set) EncodeMap(m btree.HeatMap) []byte {
 	var list []byte
 	for _, b := range s.bundles {
 		list = appendPart(appendPart(codec.AppendObjectID(list, b.ID), b.contents), b.data)
-		list = codec.AppendBytes(binary.AppendUvarint(list, uint64(b.liveBytes)), b.heats)
+		list = codec.AppendBytes(append(binary.AppendUvarint(list, uint64(b.liveBytes)), b.urgent), b.heats)
 	}
 	return codec.End(codec.Compress(codec.AppendBytes(listFormat.Begin(0), m.Encode()), list))
 }
@@ -151,7 +152,10 @@ func decodeList(object []byte) (heatMap []byte, refs []Ref, _ error) {
 		return nil, nil, err
 	}
 	for r = codec.NewReader(list); r.Len() > 0; {
-		refs = append(refs, Ref{ID: r.ObjectID(), contents: readPart(r), data: readPart(r), liveBytes: int64(r.UvarintUpTo(cache.BufferBytes)), heats: r.Bytes()})
+		refs = append(refs, Ref{
+			ID: r.ObjectID(), contents: readPart(r), data: readPart(r),
+			liveBytes: int64(r.UvarintUpTo(cache.BufferBytes)), urgent: r.Byte(), heats: r.Bytes(),
+		})
 	}
 	return heatMap, refs, r.Err()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/engine/btree"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/pack"
@@ -26,28 +28,43 @@ const (
 	itemOverheadBytes = 512
 )
 
-// Load brings the live items of some bundles into the cache, in order, for as long as the database has room.
-// The Set is then those that it could read. It adds to loaded the bytes that it caches.
-func (s *Set) Load(ctx context.Context, refs []Ref, loaded *atomic.Int64) {
+// Warm loads what a heat map names, and adds the bytes to loaded. It takes what it can from some of the map's bundles, and the rest
+// from the tree. The tree's upper levels come before the bundles of leaves, since no lookup can do without them.
+func (s *Set) Warm(ctx context.Context, t btree.Tree, m btree.HeatMap, refs []Ref, loaded *atomic.Int64) error {
+	urgent := sort.Search(len(refs), func(i int) bool { return refs[i].urgent == 0 })
+	s.load(ctx, refs[:urgent], loaded)
+	err := t.WarmUpperLevels(ctx, m)
+	s.load(ctx, refs[urgent:], loaded)
+	if err != nil {
+		return err
+	}
+	return t.WarmLeaves(ctx, m, loaded)
+}
+
+// load brings the live items of some bundles into the cache, in order, for as long as the database has room. The Set gains those that it could read.
+func (s *Set) load(ctx context.Context, refs []Ref, loaded *atomic.Int64) {
 	l := loader{Set: s, loaded: loaded}
 	room := s.pages.Room(cache.Warm)
 	if l.inMemory = room == 0; l.inMemory {
 		room = s.pages.Room(cache.Hot) / 2 // pages are larger there
 	}
-	ctx, s.bundles = s.pages.Yielding(ctx), make([]*bundle, len(refs))
+	for _, b := range s.bundles {
+		room -= b.liveBytes
+	}
+	ctx, read := s.pages.Yielding(ctx), make([]*bundle, len(refs))
 	var loads errgroup.Group
 	loads.SetLimit(parallelLoads)
 	for i := 0; i < len(refs) && room > 0 && ctx.Err() == nil; i++ {
 		room -= refs[i].liveBytes
 		loads.Go(func() error {
-			if b := (&bundle{Ref: refs[i]}); l.load(ctx, b) == nil {
-				s.bundles[i] = b
+			if b := (&bundle{Ref: refs[i]}); l.loadOne(ctx, b) == nil {
+				read[i] = b
 			}
 			return nil
 		})
 	}
 	_ = loads.Wait() // none fails
-	s.bundles = slices.DeleteFunc(s.bundles, func(b *bundle) bool { return b == nil })
+	s.bundles = append(s.bundles, slices.DeleteFunc(read, func(b *bundle) bool { return b == nil })...)
 }
 
 type loader struct {
@@ -56,7 +73,7 @@ type loader struct {
 	loaded   *atomic.Int64
 }
 
-func (l loader) load(ctx context.Context, b *bundle) error {
+func (l loader) loadOne(ctx context.Context, b *bundle) error {
 	contents, err := l.read(ctx, b, contentsOffset, b.contents)
 	if err != nil {
 		return err

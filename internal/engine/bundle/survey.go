@@ -59,7 +59,7 @@ func (s *Set) Survey() *Survey {
 			v.places = append(v.places, place{id, uint32(len(v.kept)), uint32(i)})
 		}
 		fresh := *b
-		fresh.heats, fresh.liveBytes, fresh.worth = make([]byte, len(b.ids)), 0, 0
+		fresh.heats, fresh.liveBytes, fresh.urgent, fresh.worth = make([]byte, len(b.ids)), 0, 0, 0
 		v.kept = append(v.kept, &fresh)
 	}
 	slices.SortFunc(v.places, func(a, b place) int { return cmp.Compare(a.id, b.id) })
@@ -92,6 +92,9 @@ func (b *bundle) enliven(index int, kind pack.ItemKind, heat cache.Heat) {
 	b.heats[index] = byte(heat)
 	b.liveBytes += int64(b.sizes[index])
 	b.worth += weight(kind, heat)
+	if kind != pack.LeafItem {
+		b.urgent = 1
+	}
 }
 
 // newItems yields those that are in no bundle, roughly the weightiest for their size first.
@@ -125,7 +128,7 @@ func (v *Survey) Write(ctx context.Context, newID func() base.ObjectID, hasTime 
 	v.Unfinished = v.Unfinished && w.items >= minItems // or else another survey would do no better
 	v.set.bundles = slices.DeleteFunc(v.kept, func(b *bundle) bool { return b.liveBytes == 0 })
 	slices.SortFunc(v.set.bundles, func(a, b *bundle) int {
-		return cmp.Or(cmp.Compare(b.worth/float64(b.data.bytes), a.worth/float64(a.data.bytes)), a.ID.Compare(b.ID))
+		return cmp.Or(cmp.Compare(b.urgent, a.urgent), cmp.Compare(b.worth/float64(b.data.bytes), a.worth/float64(a.data.bytes)), a.ID.Compare(b.ID))
 	})
 	return err
 }

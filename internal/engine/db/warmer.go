@@ -52,8 +52,8 @@ func warm(ctx context.Context, store *objstore.Client, c *cache.Cache, pages *pa
 	} else if err != nil {
 		return bundles, err
 	}
-	bundles.Load(ctx, slices.DeleteFunc(refs, func(r bundle.Ref) bool { return r.ID.Compare(after) < 0 }), loaded)
-	return bundles, btree.Open(pages, m.Checkpoint.Data).Warm(ctx, heat, loaded)
+	refs = slices.DeleteFunc(refs, func(r bundle.Ref) bool { return r.ID.Compare(after) < 0 })
+	return bundles, bundles.Warm(ctx, btree.Open(pages, m.Checkpoint.Data), heat, refs, loaded)
 }
 
 // standbyWarmer keeps a standby's cache warm.
