@@ -8,6 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/gc"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
@@ -57,7 +58,7 @@ func awaitWarm(d *db.DB) *db.DB {
 	return d
 }
 
-func TestWarmingDoesNothingUntilItHasATurnAndHoldsUpNoRead(t *testing.T) {
+func TestWarmingAndSweepingWaitForATurnAndHoldUpNoRead(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.leaveHot()
 		idle := make(chan struct{})
@@ -68,7 +69,11 @@ func TestWarmingDoesNothingUntilItHasATurnAndHoldsUpNoRead(t *testing.T) {
 			}
 		}})
 		d := w.openIn(env, db.Options{})
-		time.Sleep(time.Minute)
+		collecting, stop := context.WithTimeout(w.Context(), 2*time.Minute)
+		defer stop()
+		if _, err := gc.New(env, w.id).Round(collecting, d, gc.Policy{Retention: time.Hour}); collecting.Err() == nil {
+			w.Errorf("the collector did not wait: %v", err)
+		}
 		if held := env.Cache.Stats().MemoryBytes; held > 100<<10 || d.Stats().Warm {
 			w.Errorf("it has loaded %d bytes", held)
 		}
@@ -91,7 +96,7 @@ func TestStandbyEvictsNothingOfAnOwnersUntilItsDatabaseIsMoving(t *testing.T) {
 		awaitWarm(w.openIn(env, db.Options{}))
 		alone, standby := held(w), other.follow(env, db.Options{})
 		time.Sleep(30 * time.Second)
-		if held(w) < alone || held(&other) < 256<<10 {
+		if held(w) < alone || held(&other) < 256<<10 || held(&other) > 2<<20 {
 			w.Errorf("the owner has %d bytes of %d, and the standby %d", held(w), alone, held(&other))
 		}
 		w.must(standby.Warm(w.Context()))

@@ -1,6 +1,7 @@
 package generated
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -74,6 +75,26 @@ func TestWarmingTakesFewRequestsAtSizesAHundredTimesApart(t *testing.T) {
 	}
 }
 
+func TestLookupsHitBeforeTheBundlesOfLeavesHaveCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScattered(t, shape{1000, 4000, cache.Config{MemoryBytes: 64 << 20, DiskBytes: 128 << 20}})
+		s.readAll()
+		s.saveHeat()
+		entries, _ := s.storedBundles()
+		s.bucket.withheld.Store(entries[len(entries)-1].Name)
+		s.db.Abort()
+		s.open()
+		time.Sleep(10 * time.Second)
+		if misses := s.misses(); misses > 0 || s.db.Stats().Warm {
+			t.Errorf("%d misses; warm: %v", misses, s.db.Stats().Warm)
+		}
+		time.Sleep(2 * time.Minute)
+		if !s.db.Stats().Warm {
+			t.Error("warming is still waiting for a bundle")
+		}
+	})
+}
+
 func TestPlannedMoveWarmsFromBundlesAndReadsThemOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScattered(t, shape{500, 1000, roomy})
@@ -109,7 +130,7 @@ func TestBundlesThatAreStaleMissingOrDamagedCostOnlyTime(t *testing.T) {
 			return data
 		},
 		"data": func(data []byte) []byte {
-			for i := len(data) / 8; i < len(data); i += 100 {
+			for i := 9 + int(binary.LittleEndian.Uint32(data[5:])); i < len(data); i += 100 {
 				data[i]++
 			}
 			return data
@@ -123,9 +144,11 @@ func TestBundlesThatAreStaleMissingOrDamagedCostOnlyTime(t *testing.T) {
 					s.saveHeat()
 					s.trade(1)
 					s.spoilBundles(spoil)
-					s.limits.MemoryBytes = 1 << 20 // so that lookups use rows, and not their leaves
+					if limits.DiskBytes > 0 {
+						s.limits.MemoryBytes = 1 // so that lookups use rows, and not their pages
+					}
 					s.failOver()
-					if misses := s.misses(); misses > 0 && limits.DiskBytes > 0 {
+					if misses := s.misses(); misses > 0 {
 						t.Errorf("%d misses", misses)
 					}
 				})

@@ -68,6 +68,7 @@ type countingBucket struct {
 	objstore.Bucket
 	queries, others, bytes atomic.Int64 // GETs, by whether a query sent them
 	bundles, bundledBytes  atomic.Int64 // PUTs
+	withheld               atomic.Value // a name whose GETs hang
 }
 
 func isBundle(name string) bool { return strings.HasSuffix(name, ".bundle") }
@@ -81,6 +82,10 @@ func (b *countingBucket) Create(ctx context.Context, name string, data []byte) e
 }
 
 func (b *countingBucket) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	if b.withheld.Load() == name {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if objstore.PriorityOf(ctx) == objstore.PriorityQuery {
 		b.queries.Add(1)
 	} else {
