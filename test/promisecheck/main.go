@@ -31,6 +31,7 @@ var (
 	overlap    = flag.Int("overlap", 1, "how many faults strike at once")
 	overload   = flag.Int("overload", 0, "how many more clients send without rest")
 	feeds      = flag.String("feeds", "", "the databases whose feeds are turned on and followed, such as main,piped,work,quiet0")
+	replicas   = flag.Int("replicas", 0, "replicas of each database, from which two sessions in three then read")
 	fileStore  = flag.Bool("file-store", false, "keep the data in a directory, under strace, as power-cut needs; faults of the store then miss")
 	older      = flag.String("older", "", "the path of an older build, which the nodes roll forward from and back to")
 	cacheRoot  = flag.String("cache-root", "", "keep the nodes' caches in this directory, such as one on a disk that is too small")
@@ -106,6 +107,9 @@ func setUp() {
 			qs = append(qs, bigTable()...)
 		} else if db == "piped" {
 			qs = append(qs, "CALL varve.set_pipeline_hot_rows('piped', 'on')")
+		}
+		if *replicas > 0 {
+			qs = append(qs, fmt.Sprintf("CALL varve.set_replicas('%s', %d)", db, *replicas))
 		}
 		for _, q := range qs {
 			must(s.exec(q))

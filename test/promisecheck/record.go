@@ -125,6 +125,9 @@ func dial(node int, user, db string) (*session, error) {
 	cfg.Timeout, cfg.ReadTimeout, cfg.WriteTimeout = 2*time.Second, hangAfter, hangAfter
 	cfg.MultiStatements, cfg.CheckConnLiveness, cfg.Logger = true, false, &mysql.NopLogger{}
 	s := &session{id: lastID.Add(1), node: node, db: db, e: &Entry{}}
+	if *replicas > 0 && s.id%3 > 0 {
+		cfg.Params = map[string]string{"varve_read_from": "'replica'"}
+	}
 	cfg.DialFunc = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 		s.socket, err = new(net.Dialer).DialContext(ctx, network, address)
 		return s.socket, err
