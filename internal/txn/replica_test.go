@@ -71,6 +71,23 @@ func TestReadsThatWaitOnAReplicaHaveCommitsDatedAhead(t *testing.T) {
 	})
 }
 
+func TestTheLeadCoversMoreSegmentsWhileAReplicaIsRead(t *testing.T) {
+	inSlowWorld(t, func(w *world) {
+		replica := w.startReplica()
+		for i := range 100 {
+			w.setLatency(time.Duration(i) * ms)
+			w.set("a", "1")
+		}
+		w.db.DateAhead(time.Hour)
+		usual := w.db.Stats().Lead
+		w.readFrom(replica, "a")
+		w.db.DateAhead(time.Hour)
+		if lead := w.db.Stats().Lead; lead <= usual {
+			t.Errorf("the lead went from %v to %v", usual, lead)
+		}
+	})
+}
+
 func TestAReplicaPassesReadsOnIfAnExclusionOverlapsThem(t *testing.T) {
 	inSlowWorld(t, func(w *world) {
 		var ended atomic.Uint64

@@ -159,6 +159,7 @@ func (s *stream) answer(ctx context.Context, q heardQuestion) (u update, _ error
 		return update{Position: s.db.Position()}, nil
 	}
 	if q.Number != 0 {
+		s.db.writer.NoteReplicaRead()
 		if err := s.db.Confirm(ctx, q.due); err != nil {
 			return u, err
 		}

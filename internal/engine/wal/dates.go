@@ -34,6 +34,8 @@ const (
 	// The lead is the leadPercentile of the waits of the last leadSamples segments. It is below
 	// the 99th so that the slowest commits, which clients judge by, are no slower.
 	leadPercentile, leadSamples = 92, 256
+	// A late segment holds up every read on a replica, and not just those of its rows. So for replicaMemory after one, fewer may be late.
+	replicaPercentile, replicaMemory = 97, 2 * time.Second
 
 	allCommits = base.Seq(math.MaxUint64)
 )
@@ -42,6 +44,8 @@ const (
 type calendar struct {
 	clock   clock.Clock
 	maxLead time.Duration
+
+	replicasUntil atomic.Int64 // a clock.Instant: see Writer.NoteReplicaRead
 
 	// These are written under mu, but may be read without it. While no date is ahead, both are allCommits.
 	mayBeDue  atomic.Uint64 // a base.Seq: no later commit's date can have come before nextDue, nextDate or a leap
@@ -86,6 +90,7 @@ func newCalendar(c clock.Clock, lease time.Duration) *calendar {
 	dates := &calendar{clock: c, maxLead: max(min(longestLead, lease/4)-dateGrain, 0)}
 	dates.mayBeDue.Store(uint64(allCommits))
 	dates.surelyDue.Store(uint64(allCommits))
+	dates.replicasUntil.Store(int64(longAgo))
 	return dates
 }
 
@@ -215,13 +220,22 @@ func (w *Writer) DateAhead(period time.Duration) {
 	c.mu.Unlock()
 	var lead time.Duration
 	if period > 0 {
+		percentile := leadPercentile
+		if c.clock.Now() < clock.Instant(c.replicasUntil.Load()) {
+			percentile = replicaPercentile
+		}
 		slices.Sort(waits[:n])
-		lead = min(time.Duration(waits[n*leadPercentile/100])*time.Millisecond, c.maxLead)
+		lead = min(time.Duration(waits[n*percentile/100])*time.Millisecond, c.maxLead)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lead.Store(int64(lead))
 	c.leadUntil = c.clock.Now().Add(period)
+}
+
+// NoteReplicaRead makes any lead a little longer, for a while.
+func (w *Writer) NoteReplicaRead() {
+	w.dates.replicasUntil.Store(int64(w.dates.clock.Now().Add(replicaMemory)))
 }
 
 // Lead returns how far ahead commits are being dated.
