@@ -125,7 +125,10 @@ func TestReplicaFollowsChangesOfSchema(t *testing.T) {
 func TestAccountReadsFromReplicasUntilItIsRevoked(t *testing.T) {
 	r := newReplicaRig(t)
 	const attribute = `{"varve_read_from": "replica"}`
-	root := r.dial("a", "root@/").must("create user reports attribute '"+attribute+"'", "grant select on d.* to reports")
+	root := r.dial("a", "root@/").must("create user reports attribute '" + attribute + "'")
+	root.expect("("+attribute+")", "select attribute from information_schema.user_attributes where user = 'reports'")
+	again := strings.Trim(root.run("show create user reports"), "()")
+	root.must("drop user reports", again, "grant select on d.* to reports")
 	for _, bad := range []string{`{"varve_read_from": "near"}`, `{"varve_read_from": []}`, `varve_read_from`, `{}`} {
 		root.expect("error 1210", "alter user reports attribute '"+bad+"'")
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // Each field was either found to be acted on by the library, or is looked at by Check. There are
-// two exceptions, which are harmless to ignore: CreateUser.Attribute is a comment, and
+// two exceptions, which are harmless to ignore: CreateUser.Attribute is a comment but for one key, and
 // PasswordOptions.RequireCurrentOptional asks for what is so anyway.
 func TestEveryClauseHasBeenReviewed(t *testing.T) {
 	for _, reviewed := range []struct {

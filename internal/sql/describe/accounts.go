@@ -100,7 +100,10 @@ var privilegesOnTables = ofAccounts("GRANTEE TABLE_CATALOG TABLE_SCHEMA TABLE_NA
 })
 
 var userAttributes = ofAccounts("USER HOST ATTRIBUTE:text", func(user *mysql_db.User) []row {
-	return []row{{user.User, user.Host, nil}} // COMMENT and ATTRIBUTE are not stored
+	if attribute := account.Attribute(user); attribute != "" {
+		return []row{{user.User, user.Host, attribute}}
+	}
+	return []row{{user.User, user.Host, nil}}
 })
 
 var errNoSuchGrant = sqlerr.Code{Number: 1141, State: "42000"}
@@ -180,7 +183,12 @@ func (r *reader) grants(user *mysql_db.User) (rows []row) {
 // createUser returns the statement that would make an account. As in MySQL, it takes SELECT on mysql to see a password's hash.
 func (r *reader) createUser(user *mysql_db.User) string {
 	return words("CREATE USER", accountName(user.User, user.Host), identification(user, r.seesAllAccounts()), defaultRoles(r.session.Grants().Reader(), user),
-		"REQUIRE", requirement(user), choose(user.Locked, "ACCOUNT LOCK", ""))
+		"REQUIRE", requirement(user), choose(user.Locked, "ACCOUNT LOCK", ""), attributeClause(user))
+}
+
+func attributeClause(user *mysql_db.User) string {
+	attribute := account.Attribute(user)
+	return choose(attribute != "", "ATTRIBUTE '"+attribute+"'", "")
 }
 
 func identification(user *mysql_db.User, showHash bool) string {

@@ -21,7 +21,7 @@ type Script struct {
 func Scripts(accounts *account.Reader) (all []Script) {
 	accounts.VisitUsers(func(user *mysql_db.User) {
 		s := Script{Name: accountName(user.User, user.Host), Grants: grants(accounts, user)}
-		s.Create = words("CREATE USER IF NOT EXISTS", s.Name, identification(user, true), "REQUIRE", requirement(user))
+		s.Create = words("CREATE USER IF NOT EXISTS", s.Name, identification(user, true), "REQUIRE", requirement(user), attributeClause(user))
 		if user.Locked { // as only roles are
 			s.Create = "CREATE ROLE IF NOT EXISTS " + s.Name
 		}
