@@ -1,4 +1,4 @@
-/* One read on a replica (internal/engine/db/stream.go and reader.go).
+/* One read on a replica (internal/engine/db/stream.go and replica.go).
  *
  * The log, the lease and the dates are taken as the other models prove them. Commits become durable, and due, in order.
  * A successor inherits all that is durable, and serves only once the old owner can no longer confirm its lease.

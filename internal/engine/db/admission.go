@@ -35,8 +35,8 @@ func checkpointMemory(memtableBytes int64) int64 {
 	return min(leastCheckpointBytes+checkpointGrowth*memtableBytes, mostCheckpointBytes)
 }
 
-// missingLogBytes returns the compressed size of the archives of m that the replica has yet to fetch.
-func (r *replica) missingLogBytes(m *manifest.Manifest) (bytes int64) {
+// missingLogBytes returns the compressed size of the archives of m that the replayer has yet to fetch.
+func (r *replayer) missingLogBytes(m *manifest.Manifest) (bytes int64) {
 	for _, archive := range m.Archives {
 		if archive.Last.Seq > max(m.Checkpoint.Commit.Seq, r.held().Seq) {
 			bytes += archive.LogBytes()
@@ -47,7 +47,7 @@ func (r *replica) missingLogBytes(m *manifest.Manifest) (bytes int64) {
 
 // admit waits until the node's memtables have room for m's log, and charges for it until done.
 // That charge holds up other openings for a while, but no commit: the opening may never succeed.
-func (r *replica) admit(ctx context.Context, m *manifest.Manifest) (done func(), _ error) {
+func (r *replayer) admit(ctx context.Context, m *manifest.Manifest) (done func(), _ error) {
 	bytes := replayGrowth * r.missingLogBytes(m)
 	if bytes <= freeReplayBytes {
 		return func() {}, nil

@@ -17,14 +17,14 @@ import (
 // changeover is a replica's way to a later checkpoint.
 type changeover struct {
 	from   *version
-	to     *replica
+	to     *replayer
 	warm   chan struct{} // closed when the pages have been loaded, or cannot be
 	cancel context.CancelFunc
 }
 
 // lingers reports whether the standby stays on its checkpoint for now, and sees to it that it will move on.
 func (s *Standby) lingers() bool {
-	r, newest := s.replica, s.newest.Checkpoint
+	r, newest := s.replayer, s.newest.Checkpoint
 	hasRoom := r.spareBytes() > r.table.charged/4
 	if newest.Number == r.tree.Number || !s.reader.current.shows(r) || !hasRoom {
 		return false
@@ -39,8 +39,8 @@ func (s *Standby) lingers() bool {
 }
 
 func (s *Standby) beginChangeover(to ledger.Checkpoint) {
-	r, warm := s.replica, make(chan struct{})
-	next := &replica{env: r.env, log: r.log, pages: r.pages, room: r.room, standby: true, table: new(layer)}
+	r, warm := s.replayer, make(chan struct{})
+	next := &replayer{env: r.env, log: r.log, pages: r.pages, room: r.room, standby: true, table: new(layer)}
 	next.moveTo(to)
 	ctx, cancel := context.WithCancel(objstore.WithPriority(context.Background(), objstore.PriorityWarmUp))
 	s.changeover = changeover{from: s.reader.current, to: next, warm: warm, cancel: cancel}
@@ -55,7 +55,7 @@ func (s *Standby) beginChangeover(to ledger.Checkpoint) {
 
 // stepChangeover replays one group, or ends the changeover if none is left.
 func (s *Standby) stepChangeover(ctx context.Context) {
-	r, next := s.replica, s.changeover.to
+	r, next := s.replayer, s.changeover.to
 	i := sort.Search(len(r.groups), func(i int) bool { return r.groups[i].Last().Seq > next.held().Seq })
 	if i == len(r.groups) {
 		r.rewind()
@@ -68,7 +68,7 @@ func (s *Standby) stepChangeover(ctx context.Context) {
 
 // settle lets go of the version and the changeover that the standby has left behind, if any.
 func (s *Standby) settle() {
-	if !s.reader.current.shows(s.replica) {
+	if !s.reader.current.shows(s.replayer) {
 		s.reader.retire()
 	}
 	if c := s.changeover; c.to != nil && c.from != s.reader.current {

@@ -33,8 +33,8 @@ func (p HandoverState) after(m *manifest.Manifest) *manifest.Manifest {
 	return m
 }
 
-// readArchive spares the store if the replica has been given a copy.
-func (r *replica) readArchive(ctx context.Context, ref base.ArchiveRef) ([]wal.Group, error) {
+// readArchive spares the store if the replayer has been given a copy.
+func (r *replayer) readArchive(ctx context.Context, ref base.ArchiveRef) ([]wal.Group, error) {
 	if int64(len(r.given)) == ref.Bytes && codec.Sum(r.given) == ref.Sum {
 		return wal.DecodeArchive(r.given)
 	}

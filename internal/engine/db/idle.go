@@ -24,7 +24,7 @@ func idleAt(ctx context.Context) uint64 {
 }
 
 // readFirstPages caches those on the way to the lowest keys, which hold the schema that every statement starts with.
-func (r *replica) readFirstPages(ctx context.Context, m *manifest.Manifest) {
+func (r *replayer) readFirstPages(ctx context.Context, m *manifest.Manifest) {
 	ctx, cancel := context.WithTimeout(ctx, firstPagesLimit)
 	defer cancel()
 	m.Checkpoint.Keys(r.pages).Get(ctx, []byte{0})

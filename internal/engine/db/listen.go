@@ -68,15 +68,15 @@ func (s *Standby) take(ctx context.Context, u *update) {
 	if u.NewManifest != nil {
 		s.newest = HandoverState{Manifest: u.NewManifest}.after(s.newest)
 	}
-	if u.Log != nil || u.NewManifest != nil || u.Manifest != s.newest.Number || s.replica.last.Seq < u.Sent || s.behind {
+	if u.Log != nil || u.NewManifest != nil || u.Manifest != s.newest.Number || s.replayer.last.Seq < u.Sent || s.behind {
 		s.behind = s.follow(ctx, u, false) != nil || s.full
 	}
-	s.reader.take(u, s.replica, !s.behind, s.behind && !s.full)
+	s.reader.take(u, s.replayer, !s.behind, s.behind && !s.full)
 }
 
 // followStream is followLog with the end of the log from the owner, and not from its slots.
 func (s *Standby) followStream(ctx context.Context, u *update) (err error) {
-	r := s.replica
+	r := s.replayer
 	if u.Epoch != s.newest.Epoch {
 		return errBehind // or else the owner is
 	}

@@ -79,7 +79,7 @@ func OpenGuarded(ctx context.Context, env *Env, id base.DatabaseID, opts Options
 	if err := guard.check(ctx, m); err != nil {
 		return nil, err
 	}
-	return open(ctx, newReplica(env, m), m, Position{}, opts, guard)
+	return open(ctx, newReplayer(env, m), m, Position{}, opts, guard)
 }
 
 // find completes opts, and returns a recent manifest to start from.
@@ -94,9 +94,9 @@ func find(ctx context.Context, env *Env, id base.DatabaseID, opts *Options) (*ma
 	return m, nil
 }
 
-// open takes a database over, given any of its manifests and a replica that may
+// open takes a database over, given any of its manifests and a replayer that may
 // already hold much of its log.
-func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, opts Options, guard Guard) (*DB, error) {
+func open(ctx context.Context, r *replayer, m *manifest.Manifest, hint Position, opts Options, guard Guard) (*DB, error) {
 	env, id := r.env, m.DB
 	replayed, err := r.admit(ctx, m)
 	if err != nil {
@@ -118,7 +118,7 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, 
 	}
 	claim := chain.Current()
 	r.forgetUnlessFollowing(claim.Epoch - 1)
-	t := takeover{env: env, chain: chain, claim: claim, replica: r, search: search}
+	t := takeover{env: env, chain: chain, claim: claim, replayer: r, search: search}
 	tail, err := t.runUnlessOvertaken(ctx)
 	if err != nil {
 		r.room.close()
@@ -149,7 +149,7 @@ func (d *DB) archiveTail(ctx context.Context) error {
 
 // claimEpoch starts the next epoch. After a handover every round trip keeps clients
 // waiting, so the last of the log is read meanwhile, in case m is the newest.
-func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, check func(*manifest.Manifest) error) (*manifest.Chain, error) {
+func claimEpoch(ctx context.Context, r *replayer, m *manifest.Manifest, opts Options, check func(*manifest.Manifest) error) (*manifest.Chain, error) {
 	var reading sync.WaitGroup
 	readCtx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -168,7 +168,7 @@ func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Opti
 }
 
 // start begins to serve what a takeover has recovered. The tail is the part of it that is in no archive.
-func start(r *replica, chain *manifest.Chain, tail []wal.Group, lease wal.Grant, opts Options) *DB {
+func start(r *replayer, chain *manifest.Chain, tail []wal.Group, lease wal.Grant, opts Options) *DB {
 	r.room.countIn(&r.env.used)
 	t, moverNews := startTenure(r, chain, tail, opts), newSignal()
 	t.writer.BeginLease(lease)

@@ -13,7 +13,7 @@ import (
 // later log as a listing shows. That is a committed state, but maybe not the last,
 // and it holds nothing: it can be read only until the collector has passed it.
 func Peek(ctx context.Context, env *Env, m *manifest.Manifest) (*Snapshot, base.Commit, error) {
-	r := newReplica(env, m)
+	r := newReplayer(env, m)
 	defer r.room.close()
 	if err := r.catchUp(ctx, m); err != nil {
 		return nil, r.last, err
@@ -26,8 +26,8 @@ func Peek(ctx context.Context, env *Env, m *manifest.Manifest) (*Snapshot, base.
 	return &Snapshot{version: v, seq: r.last.Seq}, r.last, nil
 }
 
-// peekSlots extends a replica by the slots of a manifest's epochs, in order.
-func peekSlots(ctx context.Context, r *replica, m *manifest.Manifest) error {
+// peekSlots extends a replayer by the slots of a manifest's epochs, in order.
+func peekSlots(ctx context.Context, r *replayer, m *manifest.Manifest) error {
 	complete := true // all that has been read so far was known to be whole
 	for _, e := range m.Epochs {
 		groups, err := peekStay(ctx, r, e)
@@ -46,7 +46,7 @@ func peekSlots(ctx context.Context, r *replica, m *manifest.Manifest) error {
 	return nil
 }
 
-func peekStay(ctx context.Context, r *replica, e wal.Epoch) ([]wal.Group, error) {
+func peekStay(ctx context.Context, r *replayer, e wal.Epoch) ([]wal.Group, error) {
 	if e.Stay.Shared() {
 		tail, err := r.env.sharedLogs.Follow(ctx, r.log.Lineage.DB, e.Stay, 0)
 		if err != nil {

@@ -69,7 +69,7 @@ func Recover(ctx context.Context, env *Env, id base.DatabaseID, r Recovery, size
 
 // replayRecovery gives a first manifest a checkpoint of its own, at which its history starts.
 func (e *Env) replayRecovery(ctx context.Context, first *manifest.Manifest, r Recovery, sizes checkpoint.Sizes) error {
-	stored, newID := newReplica(e, first), objectIDs(first.Epoch)
+	stored, newID := newReplayer(e, first), objectIDs(first.Epoch)
 	defer stored.room.close()
 	route, err := r.route(ctx, stored, newID)
 	if err != nil {
@@ -80,7 +80,7 @@ func (e *Env) replayRecovery(ctx context.Context, first *manifest.Manifest, r Re
 	return err
 }
 
-func (r Recovery) route(ctx context.Context, stored *replica, newID func() base.ObjectID) (history.Route, error) {
+func (r Recovery) route(ctx context.Context, stored *replayer, newID func() base.ObjectID) (history.Route, error) {
 	if r.Route == nil {
 		t, err := history.Load(ctx, stored.pages, r.From)
 		if err != nil {
@@ -149,7 +149,7 @@ func (d *DB) fetch(o *manifest.Origin) error {
 // PeekRecovery reads the state that a Recovery with a Route leads to, from the store of env.
 func PeekRecovery(ctx context.Context, env *Env, r Recovery, last base.Seq) (*Snapshot, error) {
 	m := &manifest.Manifest{Lineage: r.From.Lineage, Checkpoint: r.Route.From, Archives: r.Route.Log.Archives}
-	state := newReplica(env, m)
+	state := newReplayer(env, m)
 	defer state.room.close()
 	err := state.catchUp(ctx, m)
 	if err == nil {

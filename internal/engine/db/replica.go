@@ -2,186 +2,270 @@ package db
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/engine/blob"
-	"github.com/varvedb/varve/internal/engine/kv"
+	clusterversion "github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/ledger"
-	"github.com/varvedb/varve/internal/engine/manifest"
-	"github.com/varvedb/varve/internal/engine/memtable"
-	"github.com/varvedb/varve/internal/engine/pack"
 	"github.com/varvedb/varve/internal/engine/wal"
 )
 
-// replica is the log after a checkpoint, replayed into a memtable. Open builds
-// one in a single go; a standby keeps one nearly up to date.
-// A call that fails leaves it whole, only further behind.
-//
-// Invariant: checkpoint <= last <= the end of groups, which has no gap and holds
-// every record after checkpoint.
-type replica struct {
-	env   *Env
-	log   wal.Log
-	pages *pack.Store
-	room  *room
-	given []byte // an archive, perhaps, from a HandoverState
-	// standby is whether it keeps to the limits of standbys. A replica for any other purpose must have the whole log.
-	standby bool
+const (
+	// askPatience is how long reads wait for their index, and for the log up to it, before they go to the owner.
+	askPatience = 2 * time.Second
+	// The reads that arrive while a question is open share the next. That is sent after askAgainAfter
+	// at the latest, or they would wait for the store twice when the owner has to.
+	askAgainAfter = 2 * time.Millisecond
+)
 
-	tree       ledger.Checkpoint
-	checkpoint base.Commit // that of tree
-	groups     []wal.Group
-	table      *layer
-	last       base.Commit // the last record in table
-	// followed is the latest epoch whose slots a standby has read, or zero.
-	followed base.Epoch
-	// waived says that a takeover has ended a log before a segment that an operator has given up.
-	waived bool
+// Replica reads what a Standby has, as strictly serializably as the owner would. Each snapshot
+// waits for a read index that was asked for after it was wanted, and is of exactly that commit. Whatever it
+// cannot do fails with a *base.Elsewhere. It is safe for concurrent use, and its snapshots outlast it.
+type Replica struct {
+	env    *Env
+	log    wal.Log
+	wanted signal // there is a round to ask for
+	done   chan struct{}
+	last   atomic.Pointer[round] // that was answered
+	stats  struct{ reads, passed, questions atomic.Uint64 }
+
+	current *version // belongs to followLoop; nil unless the standby's present memtable has been read
+
+	mu       sync.Mutex
+	linked   bool
+	ready    bool // it is linked, and has kept up
+	resend   bool
+	from     ledger.Number
+	versions []*version // that may have readers
+	next     *round     // which has yet to be asked for
+	asked    []*round   // in order
 }
 
-func newReplica(env *Env, m *manifest.Manifest) *replica {
-	store := env.StoreOf(m)
-	return &replica{
-		env:   env,
-		log:   wal.Log{Store: store, Blobs: blob.NewStore(store, env.Cache, m.Lineage), Lineage: m.Lineage, Witness: env.witness},
-		pages: pack.NewStore(store, env.Cache, m.Lineage),
-		room:  newRoom(env),
-		table: new(layer),
-	}
+// round is the reads that share a question.
+type round struct {
+	number uint64
+	reads  int
+	timer  *time.Timer
+	done   chan struct{}
+	// These are set before done is closed, unless the reads must go to the owner.
+	version *version
+	seq     base.Seq
 }
 
-// held returns the last record that need not be fetched again.
-func (r *replica) held() base.Commit {
-	if len(r.groups) == 0 {
-		return r.checkpoint
-	}
-	return r.groups[len(r.groups)-1].Last()
-}
-
-// rewind empties the memtable.
-func (r *replica) rewind() {
-	r.room.charge(-r.table.charged)
-	r.table.checkpointed.Store(true) // so it counts against any readers that keep it
-	r.last, r.table = r.checkpoint, new(layer)
-}
-
-// forget drops all that has been read of the log.
-func (r *replica) forget() {
-	r.rewind()
-	r.groups, r.followed = nil, 0
-}
-
-// forgetUnlessFollowing drops what was read from slots, if an epoch later than theirs may have been served. That
-// owner may have done without the last of those slots, and given the numbers of its commits to other ones.
-func (r *replica) forgetUnlessFollowing(lastServed base.Epoch) {
-	if r.followed != 0 && r.followed != lastServed {
-		r.forget()
-	}
-}
-
-// spareBytes returns how much more log the replica may take in.
-func (r *replica) spareBytes() int64 {
-	if !r.standby {
-		return math.MaxInt64
-	}
-	all := r.env.MemtableBytes / allStandbysShare
-	return max(0, min(all/2-r.table.charged, all-r.env.standbyBytes.Load()))
-}
-
-// catchUp moves to m's checkpoint, which must not be an earlier one, and replays m's archives.
-func (r *replica) catchUp(ctx context.Context, m *manifest.Manifest) error {
-	r.moveTo(m.Checkpoint)
-	return r.replayArchives(ctx, m)
-}
-
-// moveTo keeps the log after a checkpoint, which the next extend replays.
-func (r *replica) moveTo(c ledger.Checkpoint) {
-	r.tree = c
-	if at := c.Commit; at.Seq > r.checkpoint.Seq {
-		r.checkpoint = at
-		r.rewind()
-		r.groups = slices.DeleteFunc(r.groups, func(g wal.Group) bool { return g.Last().Seq <= at.Seq })
-	}
-}
-
-// replayArchives needs the replica to hold the log up to m's checkpoint.
-func (r *replica) replayArchives(ctx context.Context, m *manifest.Manifest) error {
-	if r.missingLogBytes(m) > r.spareBytes() {
-		return errStandbyFull
-	}
-	archives := make([][]wal.Group, len(m.Archives))
-	group, groupCtx := errgroup.WithContext(ctx)
-	for i, ref := range m.Archives {
-		if ref.Last.Seq > r.held().Seq {
-			group.Go(func() (err error) {
-				archives[i], err = r.readArchive(groupCtx, ref)
-				return err
-			})
+// Snapshot returns a state that has every commit which was acknowledged, or shown to anybody, before the call.
+// It expires if the node needs its memory.
+func (r *Replica) Snapshot(ctx context.Context) (*Snapshot, error) {
+	for joined := r.join(); joined != nil; joined = r.join() { // again only if a checkpoint has just replaced its version
+		select {
+		case <-joined.done:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		if joined.version == nil {
+			break
+		} else if joined.version.tryRef() {
+			r.stats.reads.Add(1)
+			return &Snapshot{version: joined.version, seq: joined.seq}, nil
 		}
 	}
-	if err := group.Wait(); err != nil {
+	r.stats.passed.Add(1)
+	return nil, &base.Elsewhere{DB: r.ID()}
+}
+
+// Recent returns the state that was last read, without asking. It is for estimates.
+func (r *Replica) Recent() (*Snapshot, error) {
+	if last := r.last.Load(); last != nil && last.version.tryRef() {
+		return &Snapshot{version: last.version, seq: last.seq}, nil
+	}
+	return nil, base.ErrSnapshotExpired
+}
+
+// join returns a round whose question has yet to be sent, or nil if none can be.
+func (r *Replica) join() *round {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.ready {
+		return nil
+	}
+	if r.next == nil {
+		r.next = &round{done: make(chan struct{}), timer: time.AfterFunc(askPatience, r.losePatience)}
+		r.wanted.notify()
+	}
+	r.next.reads++
+	return r.next
+}
+
+// ask sends the question of the next round, and returns when another may be sent.
+func (r *Replica) ask(link Link) error {
+	r.mu.Lock()
+	asked := r.next
+	if asked == nil {
+		r.mu.Unlock()
+		return nil
+	}
+	asked.number = r.stats.questions.Add(1)
+	r.next, r.asked = nil, append(r.asked, asked)
+	q := question{Number: asked.number, Reads: asked.reads}
+	r.mu.Unlock()
+	if err := link.SendJSON(q); err != nil {
 		return err
 	}
-	return r.extend(ctx, slices.Concat(archives...))
+	select {
+	case <-asked.done:
+	case <-time.After(askAgainAfter):
+	}
+	return nil
 }
 
-// extend replays those of groups that are new. It does not wait for room: the last writer had
-// room for them, and a standby that has none gets errStandbyFull.
-func (r *replica) extend(ctx context.Context, groups []wal.Group) error {
-	for _, g := range groups {
-		if g.Last().Seq > r.held().Seq {
-			r.groups = append(r.groups, g)
+// take follows the standby's attempt to apply an update to from.
+func (r *Replica) take(u *update, from *replayer, applied, resend bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.from, r.resend = from.tree.Number, resend
+	r.setReadyLocked(r.linked && applied)
+	for len(r.asked) > 0 && r.asked[0].number <= u.Answers { // the answer to a later question serves as well
+		answered := r.asked[0]
+		r.asked = slices.Delete(r.asked, 0, 1)
+		if u.Index != nil && from.has(*u.Index) {
+			answered.version, answered.seq = r.publishLocked(from), u.Index.Seq
+			r.last.Store(answered)
+		}
+		answered.end()
+	}
+}
+
+func (r *replayer) has(index readIndex) bool {
+	return r.checkpoint.Seq <= index.Seq && index.Seq <= r.last.Seq && index.Ingested <= r.tree.Number
+}
+
+func (r *round) end() {
+	r.timer.Stop()
+	close(r.done)
+}
+
+func (r *Replica) setLinked(linked bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.linked = linked
+	r.setReadyLocked(false)
+}
+
+func (r *Replica) losePatience() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.setReadyLocked(false)
+}
+
+func (r *Replica) setReadyLocked(ready bool) {
+	r.ready = ready
+	if ready {
+		return
+	}
+	for _, waiting := range append(r.asked, r.next) {
+		if waiting != nil {
+			waiting.end()
 		}
 	}
-	if r.last == r.held() {
-		return nil
+	r.asked, r.next = nil, nil
+}
+
+// shows reports whether v, which may be nil, is made of what r has now.
+func (v *version) shows(r *replayer) bool {
+	return v != nil && v.checkpoint.Number == r.tree.Number && v.layers.Load().active == r.table
+}
+
+func (r *Replica) publishLocked(from *replayer) *version {
+	if !r.current.shows(from) {
+		r.retire()
+		r.current = &version{replica: r, checkpoint: from.tree}
+		r.current.layers.Store(&layers{active: from.table, tree: from.tree.Keys(from.pages)})
+		r.current.refs.Store(1)
+		r.versions = append(r.versions, r.current)
 	}
-	_, err := r.log.ReplayWithin(ctx, r.groups, r.last, r.spareBytes(), func(record wal.Record) error {
-		batch, err := kv.DecodeBatch(record.Payload)
-		if err != nil {
-			return r.log.Corrupted(record.Seq, err)
-		}
-		cost := memtable.Cost(batch)
-		if cost > r.spareBytes() {
-			return errStandbyFull
-		}
-		r.room.charge(cost)
-		r.table.charged += cost
-		r.table.Apply(record.Seq, batch)
-		r.last = record.Commit
-		return nil
-	})
-	if r.last.Seq < r.checkpoint.Seq || r.last.Seq > r.held().Seq {
-		panic(fmt.Sprintf("db: a replica is at commit %d, outside the %d to %d that it holds", r.last.Seq, r.checkpoint.Seq, r.held().Seq))
+	return r.current
+}
+
+// retire leaves the current version, if there is one, to its readers.
+func (r *Replica) retire() {
+	if v := r.current; v != nil {
+		r.current = nil
+		v.unref()
+		r.env.supersede(v, math.MaxUint64)
 	}
-	if _, large := errors.AsType[*wal.LargeGroupError](err); large {
-		return errStandbyFull
+}
+
+func (r *Replica) needs() *needs {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := &needs{From: r.from, Resend: r.resend}
+	r.versions = slices.DeleteFunc(r.versions, func(v *version) bool { return v.layers.Load() == nil })
+	for _, v := range r.versions {
+		n.Reading = append(n.Reading, v.checkpoint.Number)
+	}
+	return n
+}
+
+// passOn leaves it to the owner to say that an object is corrupt. One that is missing may have been
+// collected while nothing held it, as between two owners. Nor can a replica rebuild an expired snapshot, as that writes packs.
+func (r *Replica) passOn(err error) error {
+	if base.IsCorruption(err) || err == base.ErrSnapshotExpired {
+		return fmt.Errorf("%w: %v", &base.Elsewhere{DB: r.ID()}, err)
 	}
 	return err
 }
 
-// finish replays the tail that a takeover found after the archives. The takeover
-// alone decides where the log ends, so the replica must now end just there.
-func (r *replica) finish(ctx context.Context, archived base.Commit, tail []wal.Group) error {
-	end := archived
-	if len(tail) > 0 {
-		end = tail[len(tail)-1].Last()
+// ReadBlob returns a large value of a snapshot.
+func (r *Replica) ReadBlob(ctx context.Context, ref base.BlobRef) ([]byte, error) {
+	data, err := r.log.Blobs.Read(ctx, ref)
+	return data, r.passOn(err)
+}
+
+// Visible is DB.Visible for the replica's snapshots, which have no other commits.
+func (r *Replica) Visible() base.Seq { return math.MaxUint64 }
+
+// Confirm is DB.Confirm, which the owner has called for each snapshot.
+func (r *Replica) Confirm(context.Context, base.Seq) error { return nil }
+
+// ID returns the database's ID.
+func (r *Replica) ID() base.DatabaseID { return r.log.Lineage.DB }
+
+// Ancestors is DB.Ancestors.
+func (r *Replica) Ancestors() []base.DatabaseID { return ancestorsIn(r.log) }
+
+// Active is DB.Active.
+func (r *Replica) Active(c clusterversion.Cluster) bool { return r.env.ClusterVersion(r.ID()) >= c }
+
+// Wall returns the node's time of day.
+func (r *Replica) Wall() time.Time { return r.env.Clock.Wall() }
+
+// Done is closed once the standby has been closed or promoted.
+func (r *Replica) Done() <-chan struct{} { return r.done }
+
+// Err returns base.ErrClosed after Done.
+func (r *Replica) Err() error {
+	select {
+	case <-r.done:
+		return base.ErrClosed
+	default:
+		return nil
 	}
-	if r.waived && r.held().Seq > end.Seq { // a standby had read the segment before it was given up
-		r.rewind()
-		r.groups = slices.DeleteFunc(r.groups, func(g wal.Group) bool { return g.First > end.Seq })
-	}
-	if err := r.extend(ctx, tail); err != nil {
-		return err
-	}
-	if r.last != end {
-		return r.log.Corrupted(end.Seq, fmt.Errorf("the sealed log ends here, but record %d was seen", r.last.Seq))
-	}
-	return nil
+}
+
+// ReplicaStats counts what a Replica has done.
+type ReplicaStats struct {
+	Ready bool
+	// Reads are the snapshots that it has taken, and Passed those that it has left to the owner.
+	Reads, Passed, Questions uint64
+}
+
+// Stats returns the current counts.
+func (r *Replica) Stats() ReplicaStats {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return ReplicaStats{r.ready, r.stats.reads.Load(), r.stats.passed.Load(), r.stats.questions.Load()}
 }

@@ -43,12 +43,12 @@ type Standby struct {
 	reader  *Replica
 
 	// These belong to followLoop while it runs.
-	replica *replica
-	newest  *manifest.Manifest
-	epoch   base.Epoch // and the last of its slots that was followed
-	slot    base.Slot
-	full    bool // the log after the replica's checkpoint did not fit, so it waits for the next
-	behind  bool // it could not apply the last update
+	replayer *replayer
+	newest   *manifest.Manifest
+	epoch    base.Epoch // and the last of its slots that was followed
+	slot     base.Slot
+	full     bool // the log after the replayer's checkpoint did not fit, so it waits for the next
+	behind   bool // it could not apply the last update
 
 	changeover changeover
 }
@@ -65,10 +65,10 @@ func Follow(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*S
 	if err != nil {
 		return nil, err
 	}
-	s := &Standby{opts: opts, clock: env.Clock, witness: env.witness, asked: make(chan chan error), warming: make(chan warmUp, 1), replica: newReplica(env, m), newest: m}
-	s.updates, s.reader = make(chan *update, maxUpdates), &Replica{env: env, log: s.replica.log, wanted: newSignal(), done: make(chan struct{})}
-	s.replica.standby = true
-	s.replica.room.countIn(&env.standbyBytes)
+	s := &Standby{opts: opts, clock: env.Clock, witness: env.witness, asked: make(chan chan error), warming: make(chan warmUp, 1), replayer: newReplayer(env, m), newest: m}
+	s.updates, s.reader = make(chan *update, maxUpdates), &Replica{env: env, log: s.replayer.log, wanted: newSignal(), done: make(chan struct{})}
+	s.replayer.standby = true
+	s.replayer.room.countIn(&env.standbyBytes)
 	s.warming <- warmUp{manifest: m}
 	s.own = func() func() { return env.Cache.Own(m.Lineage) }
 	ctx, s.stop = context.WithCancel(context.Background())
@@ -100,8 +100,8 @@ func (s *Standby) Promote(ctx context.Context, p HandoverState, guard Guard) (*D
 	defer s.own()()
 	s.stop()
 	s.workers.Wait()
-	r := s.replica
-	s.replica, r.given, r.standby = nil, p.Archive, false
+	r := s.replayer
+	s.replayer, r.given, r.standby = nil, p.Archive, false
 	r.room.countIn(&r.env.openingBytes)
 	return open(ctx, r, p.after(s.newest), s.advised(), s.opts, guard)
 }
@@ -110,8 +110,8 @@ func (s *Standby) Promote(ctx context.Context, p HandoverState, guard Guard) (*D
 func (s *Standby) Close() {
 	s.stop()
 	s.workers.Wait()
-	if s.replica != nil {
-		s.replica.room.close()
+	if s.replayer != nil {
+		s.replayer.room.close()
 	}
 }
 
@@ -156,7 +156,7 @@ func (s *Standby) followLoop(ctx context.Context) {
 func (s *Standby) follow(ctx context.Context, u *update, asked bool) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, followTimeout)
 	defer cancel()
-	r, hint := s.replica, s.advised()
+	r, hint := s.replayer, s.advised()
 	if u != nil {
 		hint = u.Position
 	}
@@ -182,7 +182,7 @@ func (s *Standby) follow(ctx context.Context, u *update, asked bool) (err error)
 
 // followLog replays the archives of the newest manifest, and the slots after them.
 func (s *Standby) followLog(ctx context.Context, hint Position) error {
-	r := s.replica
+	r := s.replayer
 	r.forgetUnlessFollowing(s.newest.Epoch)
 	if err := r.catchUp(ctx, s.newest); err != nil || len(s.newest.Epochs) != 1 {
 		return err // several mean a takeover or a change of logs, which will soon be archived
@@ -208,7 +208,7 @@ func (s *Standby) followLog(ctx context.Context, hint Position) error {
 }
 
 func (s *Standby) followManifests(ctx context.Context, hint Position, alsoList bool) error {
-	id, store := s.newest.DB, s.replica.log.Store
+	id, store := s.newest.DB, s.replayer.log.Store
 	if hint.Manifest > s.newest.Number {
 		if m, err := manifest.Peek(ctx, store, id, hint.Manifest); err == nil {
 			s.newest = m
@@ -226,7 +226,7 @@ func (s *Standby) followManifests(ctx context.Context, hint Position, alsoList b
 
 // followSlots is wal.Log.Follow, but goes as far as the owner says rather than a listing.
 func (s *Standby) followSlots(ctx context.Context, e wal.Epoch, hint Position) ([]wal.Group, base.Slot, error) {
-	r := s.replica
+	r := s.replayer
 	if hint.Epoch != e.Number {
 		return r.log.Follow(ctx, e, r.held())
 	}
@@ -237,7 +237,7 @@ func (s *Standby) followSlots(ctx context.Context, e wal.Epoch, hint Position) (
 
 // followShared takes the database's part of what the node has lately read of a shared log.
 func (s *Standby) followShared(ctx context.Context, stay wal.Stay) error {
-	r := s.replica
+	r := s.replayer
 	reading, cancel := context.WithTimeout(ctx, slotTimeout)
 	defer cancel()
 	tail, err := r.env.sharedLogs.Follow(reading, s.newest.DB, stay, followEvery)

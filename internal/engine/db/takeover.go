@@ -28,11 +28,11 @@ const rivalInterval = 4 * time.Second
 
 // takeover is what a successor does between winning its claim and serving.
 type takeover struct {
-	env     *Env
-	chain   *manifest.Chain
-	claim   *manifest.Manifest
-	replica *replica
-	search  *wal.EndSearch
+	env      *Env
+	chain    *manifest.Chain
+	claim    *manifest.Manifest
+	replayer *replayer
+	search   *wal.EndSearch
 }
 
 // runUnlessOvertaken gives up on seeing a later claim. That successor may
@@ -66,7 +66,7 @@ func (t takeover) explain(ctx context.Context, err error) error {
 func (t takeover) run(ctx context.Context) (tail []wal.Group, _ error) {
 	var leaseEnd clock.Instant
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return t.replica.catchUp(groupCtx, t.claim) })
+	group.Go(func() error { return t.replayer.catchUp(groupCtx, t.claim) })
 	group.Go(func() (err error) {
 		tail, leaseEnd, err = t.recoverTail(groupCtx)
 		return err
@@ -74,7 +74,7 @@ func (t takeover) run(ctx context.Context) (tail []wal.Group, _ error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if err := t.replica.finish(ctx, t.claim.Archived, tail); err != nil {
+	if err := t.replayer.finish(ctx, t.claim.Archived, tail); err != nil {
 		return nil, err
 	}
 	liftOpenLimit(ctx)
@@ -179,12 +179,12 @@ func (t takeover) readTail(ctx context.Context, epochs []wal.Epoch, shared map[w
 		if e.Stay.Shared() {
 			groups, err = shared[e.Stay].After(last)
 		} else {
-			groups, waivers, err = t.replica.log.Recover(ctx, e, last)
+			groups, waivers, err = t.replayer.log.Recover(ctx, e, last)
 		}
 		if err != nil {
 			return nil, 0, err
 		}
-		t.replica.waived = t.replica.waived || waivers > 0
+		t.replayer.waived = t.replayer.waived || waivers > 0
 		vouchingEnd = max(vouchingEnd, t.vouchingEnd(e, waivers))
 		if len(groups) > 0 {
 			tail, last = append(tail, groups...), groups[len(groups)-1].Last()

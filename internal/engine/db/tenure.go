@@ -40,8 +40,8 @@ type tenure struct {
 	cancel context.CancelCauseFunc
 }
 
-// startTenure starts the log's writer, once a takeover has recovered the replica and the tail.
-func startTenure(r *replica, chain *manifest.Chain, tail []wal.Group, opts Options) *tenure {
+// startTenure starts the log's writer, once a takeover has recovered the replayer and the tail.
+func startTenure(r *replayer, chain *manifest.Chain, tail []wal.Group, opts Options) *tenure {
 	m := chain.Current()
 	t := &tenure{
 		env: r.env, opts: opts, logger: r.env.Logger.With("db", m.DB, "epoch", m.Epoch),
