@@ -129,6 +129,10 @@ A seed does not repeat the timing, so these show the causes, and the figures in 
 | before | about 20 | 2 | 0, as the takeovers cut every wait short | 2 commits in doubt in a planned move |
 | with the stacks, the locks' order, the timeout and the crowd | about 50 | 0 | 166 | hangs |
 | with the two changes for `CALL`s too | about 55 | 0 | 0; the longest took 107 s | every rule held |
+| 9e7de0e2, which has other new work, and a stricter checker | not counted | 1 | 0 | **3 statements in doubt in a planned move** |
+
+The last run still fails. A node fell silent for 4 s, from the moment that it opened the flooded database, on a machine with a load of about 50. No stacks were being saved, so we have no profile of it.
+We suspect the work before a statement's first yield, which is not paced, and silences a node in virtual time. It is a [known issue](../docs/known-issues.md#overload-and-waits).
 
 ### A dump of the stacks caused the takeovers
 
@@ -167,9 +171,9 @@ The two changes were only run together. A backlog of nothing but `CALL`s can sti
 |---|---|
 | Admit a statement again once its database has opened | Not built. The node is still idle at that moment, and the crowd gathers again behind the first cold page. |
 | Refuse at the first yield after a long wait | Not built. A short statement that has just been given a hot row would queue behind the joins, holding it. |
-| **Probation** | One that lost its turn as it began, and then uses three slices, queues as a new long statement. Of 1,200 statements of 50 ms, in virtual time, the last is answered or refused after 6.9 s, where it took 60. |
+| **Probation** | One that lost its turn as it began, and then uses three slices, queues as a new long statement. Of 1,200 statements of 50 ms, in virtual time, the last is answered or refused after 6.9 s, where to serve all takes 60. |
 
-It is spared once it sends rows, reads a file or takes a named lock, and a `CALL` always is. In that test 1,178 are refused, though the node could have served about 100 in the time, since half of it goes on their first slices.
+It is spared once it sends rows, reads a file or takes a named lock, and a `CALL` always is. In that test only 22 are served, since most of the time goes on the crowd's first slices.
 
 ### Refusals in a planned move
 

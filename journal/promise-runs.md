@@ -186,3 +186,43 @@ Both were read, and not run against planted bugs.
 
 - **`TestSlowANodeStartsWithoutEtcd`** keeps every assertion, and gains one. Its former case, a node that alone lacks etcd, now waits by design, and `TestSlowANodeThatAloneLacksEtcdWaitsForIt` requires that.
 - **The simulation's judge of dates** (6ab3df0e) leaves out only replies whose dates never reach the node's clock: those to deletes, and to abandoned requests. It is as strict about what a node can know.
+
+## The feed, a flood, and two more rolls
+
+A model made these runs, on four cores of a busy machine. It had written none of the code before the first, but it wrote the [fixes for the flood](overload.md#what-the-flooded-check-found) and the checker's new rules, and nobody else has reviewed those.
+"Some fixes" and "most fixes" were builds on the way to aa708ecb.
+
+| commit | seed | shape | faults | commits | what broke |
+|---|---|---|---|---|---|
+| 927641bd | 9152707 | `-overload 4000` | 4 | 14,935 | 2 commits in doubt in a planned move |
+| some fixes | 9152707 | the same | 4 | 71,824 | 166 statements had no reply |
+| some fixes | 4418301 | four feeds; a move, a pause, a stop and a zombie | 5 | 18,483 | nothing |
+| most fixes | 9152707 | `-overload 4000` | 4 | 29,381 | nothing |
+| most fixes | 4418302 | roll from 0a20bc70, then four feeds | 10 | 41,565 | 601 cases while an old node ran; one 1213 as a feed was turned on |
+| aa708ecb | 4418303 | `varve verify --rate 3500` | 11 | 185,048 | nothing |
+| aa708ecb | 4418304 | `varve verify --rate 5000` | 13 | 142,196 | nothing |
+| aa708ecb | 4418305 | `-overload 4000`, two feeds; no move was drawn | 4 | 28,536 | nothing, in 257,596 refusals |
+| aa708ecb | 4418306 | roll from 0a20bc70, with two steps back, then four feeds | 13 | 49,901 | 110 cases while an old node ran |
+| **9e7de0e2** | 9152707 | `-overload 4000` | 5 | 32,304 | **3 statements in doubt in a planned move**, which is a known issue |
+
+A first try of seed 4418301 crashed the checker, whose reader did not know `DECIMAL`. In the floods, service took up to 41 s to return after a fault, of the 60 that are allowed.
+
+**The rate.** The four cores held the nodes, the store, etcd and the clients, with `--shops 0 --quiet-tenants 0`. They kept up with 3,500 commits a second between faults, and caught up at about 4,300.
+Offered 5,000, they made 3,000 to 3,900, and fell behind.
+
+**The feed.** Followers were sent 55,054 commits, with 37 of the `ALTER`s that are counted, over 69 streams. Every rule about promises 61 and 62 held. Promise 63 was not checked, nor was the feed in an outage or beside the collector.
+
+| way to read it | verdict |
+|---|---|
+| `mysqlbinlog` or a MySQL replica | Not built. The checker would need MySQL, and could not choose where each stream resumes. `make clients` has both. |
+| go-mysql | Not built. It would bring TiDB's parser into the main module. |
+| **A reader of 200 lines** | The driver logs in and lends its socket. It knows only the load's five types. |
+
+With a planted bug, a stream that resumes one commit early, the judge found the repeats (seed 4418307).
+Turning a feed on fails an open writer that cannot be replayed. That is by design, but no page said so. One now does, and the judge allows 1213 to a transaction that overlaps the command.
+
+**The rolls.** Each case was matched with the builds that were running, and none came after the last old node had stopped. They are [the kinds seen before](#the-rolls):
+
+- **The careless client, always through an old node:** 119 and 3 cases, with 13 and 1 acknowledged commits that lost a write, and one `AS OF` that saw such a half.
+- **A failed `CALL` that was undone whole:** 473 and 87. Of these, 25 came through a new node, and the logs show an old owner each time.
+- **`sql_mode` gained a flag:** 9 and 20. Of these, 25 were sessions of a new node, so it is now a known issue. To leave such a mode alone would lose the flag from `SET sql_mode = DEFAULT` on an old owner.
