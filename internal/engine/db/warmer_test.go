@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/gc"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/objstore"
 )
 
 func (w *world) envWith(node string, limits cache.Config) *db.Env {
@@ -71,7 +73,8 @@ func TestWarmingAndSweepingWaitForATurnAndHoldUpNoRead(t *testing.T) {
 		d := w.openIn(env, db.Options{})
 		collecting, stop := context.WithTimeout(w.Context(), 2*time.Minute)
 		defer stop()
-		if _, err := gc.New(env, w.id).Round(collecting, d, gc.Policy{Retention: time.Hour}); collecting.Err() == nil {
+		_, err := gc.New(env, w.id).Round(collecting, d, gc.Policy{Retention: time.Hour})
+		if collecting.Err() == nil {
 			w.Errorf("the collector did not wait: %v", err)
 		}
 		if held := env.Cache.Stats().MemoryBytes; held > 100<<10 || d.Stats().Warm {
@@ -102,6 +105,33 @@ func TestStandbyEvictsNothingOfAnOwnersUntilItsDatabaseIsMoving(t *testing.T) {
 		w.must(standby.Warm(w.Context()))
 		if held(&other) < 3<<20 {
 			w.Errorf("before a move the standby has %d bytes", held(&other))
+		}
+	})
+}
+
+func TestNoBundleIsWrittenUntilTheUpgradeIsFinal(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.leaveHot()
+		cfg := w.env("a").EnvConfig
+		cfg.Version = new(version.Gate)
+		for _, e := range w.stored("heat") {
+			w.must(w.objects.Delete(w.Context(), []string{e.Name}))
+		}
+		d := awaitWarm(w.openIn(db.NewEnv(cfg), db.Options{}))
+		w.readHot(d)
+		for i, want := range []string{"VHOT", "VBUNVHOB"} {
+			cfg.Version.Raise(version.Release030 - 1 + version.Cluster(i))
+			time.Sleep(30 * time.Second) // for listings to catch up
+			w.must(d.PrepareHandover(w.Context()))
+			kinds := ""
+			for _, e := range w.stored("heat") {
+				magic, err := w.objects.Get(w.Context(), e.Name, objstore.Range{Length: 4})
+				w.must(err)
+				kinds += string(magic)
+			}
+			if kinds != want {
+				w.Errorf("the store has %s, not %s", kinds, want)
+			}
 		}
 	})
 }
