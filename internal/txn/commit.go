@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/base/invariants"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/wal"
 )
 
 // Commit makes the transaction's writes durable. If there are none, it confirms
@@ -138,7 +139,13 @@ func (t *Txn) record() (kv.Batch, []Parts, error) {
 // errPostponed means that the commit must first wait for a SkipLocked scan: see scan.postponeInserts.
 var errPostponed = errors.New("the commit has been postponed")
 
+// Chain says that the database's only other writers are waiting for this transaction: see wal.InChain.
+func (t *Txn) Chain() { t.chained = true }
+
 func (t *Txn) prepare(ctx context.Context, batch kv.Batch) (*db.Prepared, error) {
+	if t.chained {
+		ctx = wal.InChain(ctx)
+	}
 	bounded := &lazyTimeout{lazyContext{Context: ctx}, t.opts.StoreTimeout}
 	defer bounded.close()
 	t.stopwatch.start()

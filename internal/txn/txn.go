@@ -192,6 +192,7 @@ type Txn struct {
 	m        *Manager
 	opts     Options
 	ended    bool
+	chained  bool   // see Chain
 	restarts int    // identifies the attempt
 	barriers uint64 // how many the manager had made when this attempt began
 

@@ -162,10 +162,18 @@ func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
 	return e, err
 }
 
+type inChain struct{}
+
+// InChain returns the context for a commit that the next one cannot begin without, where nobody else is committing.
+// Its payload takes its place before it is uploaded, since the uploads would otherwise come one after another.
+func InChain(ctx context.Context) context.Context { return context.WithValue(ctx, inChain{}, true) }
+
 func (w *Writer) admit(ctx context.Context, payload []byte) (*Entry, error) {
 	stageAbove, loneLimit := int64(stageBytes), maxLoneBytes
 	if w.Stay().Shared() {
 		stageAbove, loneLimit = sharedStageBytes, sharedStageBytes
+	} else if len(payload) > minStagedBytes && ctx.Value(inChain{}) != nil {
+		stageAbove = maxBacklogBytes / 2
 	}
 	e := &Entry{payload: payload, backlogBytes: int64(max(len(payload), minEntryBytes))}
 	stage := len(payload) > minStagedBytes && w.backlogBytes.Load()+e.backlogBytes > stageAbove
