@@ -48,6 +48,9 @@ func (b *blockBuilder) add(e Entry) {
 	var head [16]byte
 	copy(head[:], e.Key)
 	start := len(b.unsorted)
+	if size := len(e.Key) + len(e.Value) + 3*binary.MaxVarintLen64; start+size > cap(b.unsorted) { // append would add only a quarter
+		b.unsorted = slices.Grow(b.unsorted, start+size)
+	}
 	b.unsorted = b.unsorted.append(e)
 	b.places = append(b.places, place{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), uint32(start), uint32(len(b.unsorted))})
 }

@@ -114,6 +114,7 @@ type Limits struct {
 	RunBytes    int64 // of entries that are sorted in memory
 	EarlyBytes  int64 // of a feed's chunks that wait for an earlier one
 	BlockBytes  int   // of a run, that are stored as one blob
+	Blocks      int   // that are being read or written at once; 32 of a megabyte are 200 MB/s on a slow store
 	BlockRows   int   // blocks whose rows are committed, or listed, at once
 	FanIn       int   // runs that are merged at once
 	IngestBytes int64 // of entries that one checkpoint takes in
@@ -147,6 +148,7 @@ func (j *Job) setLimits(memoryBytes int64) {
 	l.BlockRows = cmp.Or(l.BlockRows, 128)
 	l.FanIn = cmp.Or(l.FanIn, 64)
 	l.BlockBytes = cmp.Or(l.BlockBytes, int(min(1<<20, memoryBytes/256)))
+	l.Blocks = cmp.Or(l.Blocks, int(min(max(memoryBytes/8>>20, 32), 96)))
 	l.IngestBytes = cmp.Or(l.IngestBytes, 4<<30)
 	l.SliceBytes = cmp.Or(l.SliceBytes, memoryBytes/8)
 	j.processors = make(processors, l.Workers)

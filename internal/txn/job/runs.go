@@ -19,12 +19,8 @@ import (
 // and refers to that blob, and then to every blob that the block's entries do. So the ledger
 // keeps all of them for just as long as the row is there.
 
-const (
-	// blocksInFlight is how many are being read or written at once: 200 MB/s on a slow store.
-	blocksInFlight = 32
-	// maxBlockBytes leaves room for the largest entry at the end of a full block.
-	maxBlockBytes = 4 * kv.MaxValueBytes
-)
+// maxBlockBytes leaves room for the largest entry at the end of a full block.
+const maxBlockBytes = 4 * kv.MaxValueBytes
 
 // source visits entries in key order.
 type source func(ctx context.Context, visit func(Entry) error) error
@@ -83,7 +79,7 @@ func (j *Job) writeRun(ctx context.Context, entries source) error {
 			return start(func(ctx context.Context) (storedBlock, error) { return j.storeBlock(ctx, b) })
 		})
 	}
-	err := inOrder(ctx, blocksInFlight, produce, func(ctx context.Context, b storedBlock) error {
+	err := inOrder(ctx, j.Limits.Blocks, produce, func(ctx context.Context, b storedBlock) error {
 		waiting = append(waiting, b)
 		if len(waiting) < j.Limits.BlockRows {
 			return nil
@@ -193,7 +189,7 @@ func (j *Job) mergeRuns(runs int, after []byte) source {
 				return start(func(ctx context.Context) (block, error) { return j.readBlock(ctx, ref) })
 			})
 		}
-		if err := inOrder(ctx, blocksInFlight, fetch, m.push); err != nil {
+		if err := inOrder(ctx, j.Limits.Blocks, fetch, m.push); err != nil {
 			return err
 		}
 		return m.finish(ctx)
