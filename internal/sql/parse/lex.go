@@ -65,7 +65,7 @@ var escapes = map[byte]string{'0': "\x00", 'b': "\b", 'n': "\n", 'r': "\r", 't':
 // unescape reads the inside of a string. \% and \_ keep their backslash, for LIKE to see.
 func unescape(text string, quote byte) string {
 	special := string([]byte{'\\', quote})
-	if !strings.ContainsAny(text, special) {
+	if strings.IndexByte(text, '\\') < 0 && strings.IndexByte(text, quote) < 0 { // which is many times as quick as ContainsAny
 		return text
 	}
 	var out strings.Builder
