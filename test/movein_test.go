@@ -26,12 +26,13 @@ type oldServer struct {
 	*sql.DB
 	address string
 	mariaDB bool
+	restart func() // nil for MariaDB
 }
 
 func startOldMySQL(t *testing.T, flags ...string) oldServer {
 	need(t, oracleProgram("mysqld"))
-	r := startReplica(t, append(flags, "--default-time-zone=+05:30", "--log-bin=binlog")...)
-	return oldServer{r.DB, net.JoinHostPort(r.host, r.port), false}
+	r := startReplica(t, append(flags, "--default-time-zone=+05:30", "--log-bin=binlog", "--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci")...)
+	return oldServer{r.DB, net.JoinHostPort(r.host, r.port), false, r.restart}
 }
 
 func startOldMariaDB(t *testing.T, flags ...string) oldServer {
@@ -47,7 +48,7 @@ func startOldMariaDB(t *testing.T, flags ...string) oldServer {
 	process.Env = append(os.Environ(), "TZ=XXX-3")
 	must(t, process.Start())
 	t.Cleanup(func() { process.Wait() })
-	old := oldServer{clustertest.Connect(t, address, ""), address, true}
+	old := oldServer{clustertest.Connect(t, address, ""), address, true, nil}
 	eventually(t, "MariaDB has started", func() bool { return old.Ping() == nil })
 	return old
 }
@@ -87,7 +88,7 @@ func fromEachServer(t *testing.T, test func(t *testing.T, old oldServer, node st
 	for name, start := range map[string]func(*testing.T, ...string) oldServer{"MySQL": startOldMySQL, "MariaDB": startOldMariaDB} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, start(t), startLoneNode(t))
+			test(t, start(t, "--loose-gtid-mode=OFF", "--loose-enforce-gtid-consistency=OFF"), startLoneNode(t))
 		})
 	}
 }
@@ -325,7 +326,7 @@ func TestMovingInActsAsAReplica(t *testing.T) {
 			CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE ON UPDATE CASCADE);
 			CREATE TRIGGER trails AFTER INSERT ON parent FOR EACH ROW INSERT INTO trail VALUES (1);
 			INSERT INTO parent VALUES (1), (2), (3); INSERT INTO child SELECT * FROM parent;
-			CREATE DATABASE other; CREATE TABLE other.parent (id INT, t TEXT, FULLTEXT (t))`)
+			CREATE DATABASE other; CREATE TABLE other.parent (id INT, t TEXT, FULLTEXT (t)); CREATE TABLE other.plain (id INT) ENGINE MyISAM`)
 		importer := m.start("--follow").untilItSays(readyForCutover)
 		for _, statements := range []string{
 			"DELETE FROM parent WHERE id = 1; UPDATE parent SET id = 9 WHERE id = 2; SET foreign_key_checks = 0; DELETE FROM parent WHERE id = 3",
@@ -337,6 +338,8 @@ func TestMovingInActsAsAReplica(t *testing.T) {
 			"SET NAMES latin1; CREATE TABLE caf\xe9 (v VARCHAR(5) DEFAULT '\xe9', json JSON, w TEXT CHARACTER SET utf8mb4); INSERT INTO caf\xe9 (json) VALUES ('{\"a\":1}')",
 			"ALTER DATABASE old_shop CHARACTER SET latin1; CREATE TABLE made AS SELECT id, MD5(RAND()) AS u FROM parent; ALTER TABLE made ADD v CHAR(1) DEFAULT 'é'",
 			"/*!80020 SET binlog_transaction_compression = ON */ /*M! SET GLOBAL log_bin_compress = ON, GLOBAL log_bin_compress_min_len = 10 */; UPDATE child SET due = NOW(); UPDATE made SET v = 'ÿ'",
+			"BEGIN; INSERT INTO parent VALUES (20); SAVEPOINT Kept; INSERT INTO other.plain VALUES (1); INSERT INTO parent VALUES (21); ROLLBACK TO kept; INSERT INTO parent VALUES (22); COMMIT",
+			"BEGIN; INSERT INTO parent VALUES (23); INSERT INTO other.plain VALUES (1); CREATE TEMPORARY TABLE scratch (id INT); ROLLBACK",
 			"BEGIN; INSERT INTO parent VALUES (70); ROLLBACK",
 		} {
 			m.inSession(statements)
@@ -433,7 +436,7 @@ func TestMovingInListsEveryProblem(t *testing.T) {
 	m := newMoving(t, startOldMySQL(t, "--binlog-format=MIXED", "--binlog-row-image=MINIMAL"), startLoneNode(t), "shop")
 	m.inSession(`CREATE TABLE fine (id INT); CREATE TABLE searched (t TEXT, FULLTEXT (t)); CREATE TABLE regional (t TEXT CHARSET gbk); CREATE TABLE plain (id INT) ENGINE MyISAM;
 		CREATE FUNCTION unit() RETURNS INT DETERMINISTIC RETURN 1; CREATE VIEW ones AS SELECT unit(); CREATE EVENT daily ON SCHEDULE EVERY 1 DAY DO SET @a = 1;
-		CREATE USER mover; GRANT SELECT, SHOW VIEW, EVENT, RELOAD ON *.* TO mover`)
+		CREATE USER mover, guarded IDENTIFIED BY 'p'; GRANT SELECT, SHOW VIEW, EVENT, RELOAD ON *.* TO mover`)
 	problems := []string{"table searched: .*FULLTEXT", "table regional: .*gbk", "table plain: it is MyISAM", "function unit", "view ones", "event daily",
 		"binlog_format: it is 'MIXED'", "binlog_row_image", "privilege TRIGGER", "privilege REPLICATION SLAVE", "privilege REPLICATION CLIENT"}
 	for _, flag := range []string{"--dry-run", "--follow"} {
@@ -445,7 +448,7 @@ func TestMovingInListsEveryProblem(t *testing.T) {
 		}
 	}
 	m.start("--from", "mysql://root:secret@"+m.old.address+"/old_shop").expect(2, "VARVE_SOURCE_PASSWORD")
-	m.start("--from", "mysql://nobody@"+m.old.address+"/old_shop").expect(4, "the source: .*Access denied")
+	m.start("--from", "mysql://guarded@"+m.old.address+"/old_shop").expect(4, "the source: .*Access denied")
 
 	m = newMoving(t, m.old, m.node, "dated")
 	m.inSession("SET sql_mode = ''; CREATE TABLE t (born DATE); INSERT INTO t VALUES ('2027-00-00')")
@@ -475,7 +478,8 @@ func TestMovingInOutlastsKillsAndASecondImporter(t *testing.T) {
 	go func() {
 		defer close(tallied)
 		for n := 0; tallying.Err() == nil; n++ {
-			m.source.Exec(fmt.Sprintf("INSERT INTO tally VALUES (%d); DO SLEEP(0.002)", n))
+			m.source.Exec(fmt.Sprintf("INSERT INTO tally VALUES (%d)", n))
+			time.Sleep(2 * time.Millisecond)
 		}
 	}()
 	killOwner := func(meanwhile func()) {
@@ -499,6 +503,7 @@ func TestMovingInOutlastsKillsAndASecondImporter(t *testing.T) {
 
 	for _, fault := range []func(){
 		func() { killOwner(advance) },
+		m.old.restart,
 		func() {
 			importer.kill()
 			importer = m.start("--follow")

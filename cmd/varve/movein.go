@@ -109,7 +109,7 @@ func adviseOnMove(database string, err error) error {
 	case errors.Is(err, movein.ErrSourceWritable):
 		return failure{err, exitFailed, "Stop its writes first: SET GLOBAL super_read_only = ON, or in MariaDB read_only."}
 	case stopped:
-		return failure{err, exitFailed, fmt.Sprintf("Nothing has been skipped. Remove the cause, DROP DATABASE %s in Varve, and import it again.", database)}
+		return failure{err, exitFailed, fmt.Sprintf("Nothing has been skipped, and the same command tries again from there. If the log itself is at fault, DROP DATABASE %s in Varve, and import it anew.", database)}
 	case differs:
 		return failure{err, exitFailed, database + " has not been opened. Let the source take writes again, and find out why."}
 	case status == exitInterrupted:

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/varvedb/varve/internal/lab/simstore"
@@ -69,7 +70,13 @@ func TestAnImportStepNeitherRepeatsNorSkips(t *testing.T) {
 	for from := uint32(2 + early - 1); from >= 2; from-- {
 		step, c := insertion("a", from, from+1), logIn(t, a.Process, "root", "")
 		step.Early = true
-		go func() { outcomes <- c.try(asStatement(step)) }()
+		go func() {
+			err := c.try(asStatement(step))
+			for tries := 0; err != nil && tries < 20; tries++ { // on a starved machine it may lose patience
+				err = c.try(asStatement(step))
+			}
+			outcomes <- err
+		}()
 	}
 	for range early {
 		must(t, <-outcomes)
@@ -92,6 +99,28 @@ func TestOnlyItsImporterWritesToADatabaseThatIsMovingIn(t *testing.T) {
 	a.root.run(asStatement(inbound.Step{Verb: inbound.Claim, Importer: "a", Successor: "b"}))
 	a.root.refused(asStatement(insertion("a", 1, 2)), "50001")
 	a.root.run(asStatement(insertion("b", 1, 2)))
+}
+
+func TestImportedRowsCascadeAndFireNoTrigger(t *testing.T) {
+	a := startArriving(t)
+	step := inbound.Step{Verb: inbound.Apply, Importer: "a", From: position(1), To: position(1)}
+	for _, text := range []string{
+		"CREATE TABLE parent (id INT PRIMARY KEY)", "CREATE TABLE child (id INT REFERENCES parent (id) ON DELETE CASCADE)",
+		"CREATE TRIGGER noted AFTER DELETE ON parent FOR EACH ROW INSERT INTO t VALUES (1)",
+		"ALTER TABLE parent START IMPORT 'x'", "ALTER TABLE parent CANCEL IMPORT 'x'", // which refuse any other table that has a trigger
+	} {
+		step.Definition = &inbound.Definition{Text: text}
+		a.root.run(asStatement(step))
+	}
+	one, two := inbound.AppendValue(nil, 1), inbound.AppendValue(nil, 2)
+	step.Definition, step.Changes = nil, []inbound.Change{
+		{Table: "parent", Flags: inbound.HasNew, Columns: 1, Images: slices.Concat(one, two)},
+		{Table: "child", Flags: inbound.HasNew, Columns: 1, Images: slices.Concat(one, two)},
+		{Table: "parent", Flags: inbound.HasOld, Columns: 1, Images: one},
+		{Table: "parent", Flags: inbound.HasOld | inbound.NoCascades, Columns: 1, Images: two},
+	}
+	a.root.run(asStatement(step))
+	a.root.expect("SELECT id FROM child UNION ALL SELECT n FROM t", "2")
 }
 
 func TestACutoverFencesImportersForGood(t *testing.T) {

@@ -78,8 +78,9 @@ type Step struct {
 	Importer, Successor string
 	Source              Source
 	From, To            Position
-	// Early says that the step which leads to From may not have arrived yet.
+	// Early says that the step which leads to From may not have arrived yet. Of such steps, the last with a Definition leads to Defined.
 	Early      bool
+	Defined    Position
 	Definition *Definition
 	Note       []byte
 	Counters   map[string]uint64 // each table's next AUTO_INCREMENT number

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/inbound"
@@ -101,10 +102,7 @@ func (d *Database) ImportStep(ctx *sql.Context, step *inbound.Step, define func(
 	if err != nil {
 		return err
 	}
-	if step.Early {
-		d.awaitEarlierSteps(ctx, step)
-		tx.Refresh()
-	}
+	d.awaitPosition(ctx, tx, step, step.Defined)
 	a, err := d.arrival(ctx, tx)
 	if err != nil {
 		return err
@@ -118,7 +116,7 @@ func (d *Database) ImportStep(ctx *sql.Context, step *inbound.Step, define func(
 	case inbound.Claim:
 		a.Source, a.Importer = step.Source, step.Successor
 	case inbound.Open:
-		err = cmp.Or(d.checkPosition(ctx, tx, step.From, forWrite), d.raiseCounters(ctx, tx, step.Counters))
+		err = cmp.Or(d.checkPosition(ctx, tx, step.From), d.raiseCounters(ctx, tx, step.Counters))
 		a.Importer, a.Opened = "", tx.Seen()
 	case inbound.Note:
 		return tx.Put(ctx, catalog.ImporterNoteKey, catalog.Encode(step.Note))
@@ -151,27 +149,37 @@ func (d *Database) beginImport(ctx *sql.Context, tx *txn.Txn) error {
 	return cmp.Or(tx.Delete(ctx, catalog.SourcePositionKey), tx.Delete(ctx, catalog.ImporterNoteKey)) // which a copy may have inherited
 }
 
-// awaitEarlierSteps orders steps that were sent on several connections. It decides nothing: the step is checked afterwards.
-func (d *Database) awaitEarlierSteps(statement *sql.Context, step *inbound.Step) {
-	const patience, pause = time.Minute, time.Millisecond
-	defer statement.Session.(expr.Sharer).BeginSleep()() // or it would keep the processor from the step that it waits for
-	ctx, cancel := context.WithTimeout(statement, patience)
-	defer cancel()
-	for {
+// awaitPosition orders steps that were sent on several connections. It decides nothing: the step is checked afterwards.
+// It gives up if the position stands still, since an earlier step may have been lost, or may need this one's memory.
+func (d *Database) awaitPosition(ctx *sql.Context, waiting *txn.Txn, step *inbound.Step, awaited inbound.Position) {
+	const patience, pause = 10 * time.Second, time.Millisecond
+	if !step.Early || awaited == (inbound.Position{}) {
+		return
+	}
+	defer waiting.Refresh()
+	defer ctx.Session.(expr.Sharer).BeginSleep()() // or it would keep the processor from the step that it waits for
+	var last inbound.Position
+	for moved := time.Now(); time.Since(moved) < patience; {
 		var at inbound.Position
-		tx := d.m.Begin(txn.Options{})
+		tx := d.m.Begin(txn.Options{LockTimeout: patience})
 		a, err := d.arrival(ctx, tx)
 		err = cmp.Or(err, readDescription(ctx, tx, catalog.SourcePositionKey, txn.Access{}, &at))
+		behind := err == nil && a.Importer == step.Importer && at.Before(awaited)
+		if behind { // which sleeps for as long as another step is writing
+			_ = tx.Lock(ctx, kv.Point(catalog.SourcePositionKey), txn.Access{Mode: txn.Share, Explicit: true})
+		}
 		tx.Abort()
-		if err != nil || a.Importer != step.Importer || !at.Before(step.From) || clock.Sleep(ctx, pause) != nil {
+		if !behind || clock.Sleep(ctx, pause) != nil {
 			return
+		} else if at != last {
+			last, moved = at, time.Now()
 		}
 	}
 }
 
-func (d *Database) checkPosition(ctx context.Context, tx *txn.Txn, expected inbound.Position, access txn.Access) error {
+func (d *Database) checkPosition(ctx context.Context, tx *txn.Txn, expected inbound.Position) error {
 	var at inbound.Position
-	err := readDescription(ctx, tx, catalog.SourcePositionKey, access, &at)
+	err := readDescription(ctx, tx, catalog.SourcePositionKey, txn.Access{}, &at)
 	if err == nil && at != expected {
 		return sqlerr.NotCommitted.New("The import into '%s' is at %v, and not at %v", d.name, at, expected)
 	}
@@ -180,16 +188,32 @@ func (d *Database) checkPosition(ctx context.Context, tx *txn.Txn, expected inbo
 
 // applyStep leaves the position unlocked if it does not move it, so the steps of the first copy run side by side.
 func (d *Database) applyStep(ctx *sql.Context, tx *txn.Txn, step *inbound.Step, define func(*sql.Context) error) error {
-	err := d.checkPosition(ctx, tx, step.From, txn.Access{})
-	if err == nil && step.Definition != nil {
-		err = define(ctx)
-	} else if err == nil {
-		err = d.applyChanges(ctx, tx, step.Changes)
+	const growth = 8 // of images, once they are converted
+	var wanted int64
+	for _, c := range step.Changes {
+		wanted += growth * int64(len(c.Images))
 	}
-	if err != nil || step.To == step.From {
+	spare := session(ctx).HoldSpare(wanted)
+	if spare < wanted {
+		d.awaitPosition(ctx, tx, step, step.From)
+	}
+	rows, err := d.newApplier(ctx, tx, step.Changes, spare)
+	if err != nil {
 		return err
 	}
-	return tx.Put(ctx, catalog.SourcePositionKey, catalog.Encode(step.To))
+	d.awaitPosition(ctx, tx, step, step.From)
+	err = d.checkPosition(ctx, tx, step.From)
+	if err == nil && step.Definition != nil {
+		err = define(ctx)
+	}
+	if err == nil && step.To != step.From {
+		tx.Chain()
+		err = tx.Put(ctx, catalog.SourcePositionKey, catalog.Encode(step.To))
+	}
+	if err != nil {
+		return err
+	}
+	return rows.write()
 }
 
 // raiseCounters passes the numbers that the source has given to rows which were rolled back or deleted.

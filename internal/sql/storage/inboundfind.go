@@ -81,16 +81,14 @@ func (w *imageWriter) findByIndex(ix *index, values []any, digest rowDigest) (fo
 // findByScan finds, in one scan, the keys of all the table's rows that the rest of the step will change.
 func (a *applier) findByScan(w *imageWriter) error {
 	wanted := map[rowDigest]int{}
-	err := a.eachRow(a.changes, func(of *imageWriter, c plan.Change) error {
-		if of != w || c.Old == nil {
-			return nil
+	for _, c := range a.rows {
+		if c.imageWriter == w && c.Old != nil {
+			digest, err := w.digestOf(c.Old)
+			if err != nil {
+				return err
+			}
+			wanted[digest]++
 		}
-		digest, err := w.digestOf(c.Old)
-		wanted[digest]++
-		return err
-	})
-	if err != nil {
-		return err
 	}
 	w.candidates = map[rowDigest][][]byte{}
 	return each(w.tx.Scan(w.ctx, w.primary.span(), kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {

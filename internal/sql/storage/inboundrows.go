@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/encodings"
@@ -24,11 +25,18 @@ import (
 )
 
 // applier makes the changes of one step, as a replica does: no trigger fires, and no default or timestamp is filled in.
+// Steps take turns only to write. They convert their values and load their pages side by side.
 type applier struct {
 	db      *Database
+	tx      *txn.Txn
 	env     *expr.Env
-	changes []inbound.Change // from the one that is being made
+	rows    []rowChange // that are yet to be written
 	writers map[imageWriterKey]*imageWriter
+}
+
+type rowChange struct {
+	*imageWriter
+	plan.Change
 }
 
 type imageWriterKey struct {
@@ -44,21 +52,36 @@ type imageWriter struct {
 	candidates map[rowDigest][][]byte // see findByScan
 }
 
-func (d *Database) applyChanges(ctx *sql.Context, tx *txn.Txn, changes []inbound.Change) error {
-	if zone.Of(ctx) != nil || !checksForeignKeys(ctx) {
-		return errBadStep(errors.New("rows need a session in UTC, with foreign_key_checks on"))
+func (d *Database) newApplier(ctx *sql.Context, tx *txn.Txn, changes []inbound.Change, heldBytes int64) (*applier, error) {
+	if len(changes) > 0 && (zone.Of(ctx) != nil || !checksForeignKeys(ctx)) {
+		return nil, errBadStep(errors.New("rows need a session in UTC, with foreign_key_checks on"))
 	}
-	a := &applier{db: d, env: &expr.Env{Ctx: ctx}, changes: changes, writers: map[imageWriterKey]*imageWriter{}}
-	for stalls, prefetched := tx.Stalls(), false; len(a.changes) > 0; a.changes = a.changes[1:] {
-		err := a.eachRow(a.changes[:1], func(w *imageWriter, c plan.Change) error {
-			if !prefetched && tx.Stalls() > stalls && session(ctx).ImportChunk() < 0 {
-				prefetched = true
-				a.prefetch()
+	a := &applier{db: d, tx: tx, env: &expr.Env{Ctx: ctx}, writers: map[imageWriterKey]*imageWriter{}}
+	const bytesPerValue, holdEvery = 32, 256 << 10
+	unheld := -int(heldBytes)
+	for _, c := range changes {
+		w, err := a.writer(c)
+		for r := codec.NewReader(c.Images); r.Len() > 0 && err == nil; {
+			err = a.readRow(w, c.Flags, r)
+			unheld += bytesPerValue * (bits.OnesCount8(uint8(c.Flags&^inbound.NoCascades))*len(w.schema) + 2)
+			if unheld >= holdEvery && err == nil {
+				err, unheld = cmp.Or(expr.Proceed(ctx), session(ctx).Hold(ctx, int64(unheld))), 0
 			}
-			return cmp.Or(expr.Proceed(ctx), a.apply(w, c))
-		})
+		}
 		if err != nil {
-			return inTable(a.changes[0].Table, err)
+			return nil, inTable(c.Table, err)
+		}
+	}
+	if session(ctx).ImportChunk() >= 0 {
+		return a, nil
+	}
+	return a, a.prefetch()
+}
+
+func (a *applier) write() error {
+	for ; len(a.rows) > 0; a.rows = a.rows[1:] {
+		if err := cmp.Or(expr.Proceed(a.env.Ctx), a.apply(a.rows[0].imageWriter, a.rows[0].Change)); err != nil {
+			return inTable(a.rows[0].def.Name, err)
 		}
 	}
 	for _, w := range a.writers {
@@ -78,12 +101,24 @@ func inTable(name string, err error) error {
 	return sqlerr.Code{Number: coded.Num, State: coded.State}.New("In table '%s': %s", name, coded.Message)
 }
 
-func (a *applier) writer(c inbound.Change) (*imageWriter, error) {
+func (a *applier) writer(c inbound.Change) (_ *imageWriter, err error) {
 	key := imageWriterKey{c.Table, c.Flags&inbound.NoCascades == 0}
-	if w := a.writers[key]; w != nil {
-		return w, nil
+	w := a.writers[key]
+	if w == nil {
+		if w, err = a.newWriter(key); err != nil {
+			return nil, err
+		}
 	}
-	t, err := a.db.importedTable(a.env.Ctx, c.Table)
+	if c.Columns != len(w.logged) {
+		return nil, errOtherColumns.New("Table '%s' has %d columns, but %d in the source", c.Table, len(w.logged), c.Columns)
+	} else if c.Flags&(inbound.HasOld|inbound.HasNew) == 0 {
+		return nil, errBadStep(errors.New("a change has no image"))
+	}
+	return w, nil
+}
+
+func (a *applier) newWriter(key imageWriterKey) (*imageWriter, error) {
+	t, err := a.db.importedTable(a.env.Ctx, key.table)
 	if err != nil {
 		return nil, err
 	}
@@ -110,33 +145,16 @@ var (
 	errOtherColumns = sqlerr.Code{Number: 1535, State: "HY000"}
 )
 
-func (a *applier) eachRow(changes []inbound.Change, visit func(*imageWriter, plan.Change) error) error {
-	for _, c := range changes {
-		w, err := a.writer(c)
-		if err != nil {
-			return err
-		} else if c.Columns != len(w.logged) {
-			return errOtherColumns.New("Table '%s' has %d columns, but %d in the source", c.Table, len(w.logged), c.Columns)
-		} else if c.Flags&(inbound.HasOld|inbound.HasNew) == 0 {
-			return errBadStep(errors.New("a change has no image"))
-		}
-		for r := codec.NewReader(c.Images); r.Len() > 0; {
-			var images plan.Change
-			if c.Flags&inbound.HasOld != 0 {
-				images.Old, err = w.readImage(r)
-			}
-			if c.Flags&inbound.HasNew != 0 && err == nil {
-				images.New, err = w.readImage(r)
-			}
-			if err == nil {
-				err = visit(w, images)
-			}
-			if err != nil {
-				return err
-			}
-		}
+func (a *applier) readRow(w *imageWriter, flags inbound.Flags, r *codec.Reader) (err error) {
+	var images plan.Change
+	if flags&inbound.HasOld != 0 {
+		images.Old, err = w.readImage(r)
 	}
-	return nil
+	if flags&inbound.HasNew != 0 && err == nil {
+		images.New, err = w.readImage(r)
+	}
+	a.rows = append(a.rows, rowChange{w, images})
+	return err
 }
 
 func (a *applier) apply(w *imageWriter, c plan.Change) error {
@@ -155,25 +173,20 @@ func (a *applier) apply(w *imageWriter, c plan.Change) error {
 	return w.sink.Update(old, c.New)
 }
 
-// prefetch loads side by side the pages that the rest of the step will need. Any error will come again in its turn.
-func (a *applier) prefetch() {
+// prefetch passes over a row that has no valid key. The write itself will say what is wrong with it.
+func (a *applier) prefetch() error {
 	var keys [][]byte
-	var tx *txn.Txn
-	_ = a.eachRow(a.changes, func(w *imageWriter, c plan.Change) error {
-		tx = w.tx
-		if c.Old != nil && !w.keyless() {
-			key, _, err := w.primary.key(w.ctx, c.Old, 0)
-			if err != nil {
-				return err
+	for _, c := range a.rows {
+		if c.Old != nil && !c.keyless() {
+			if key, _, err := c.primary.key(c.ctx, c.Old, 0); err == nil {
+				keys = append(keys, key)
 			}
-			keys = append(keys, key)
 		}
 		if c.New != nil {
-			keys = w.appendUniqueKeys(keys, c)
+			keys = c.appendUniqueKeys(keys, c.Change)
 		}
-		return nil
-	})
-	_ = tx.Prefetch(a.env.Ctx, keys)
+	}
+	return a.tx.Prefetch(a.env.Ctx, keys)
 }
 
 // readImage keeps the source's stored generated values, which may depend on the time zone of whoever wrote them.
@@ -216,6 +229,8 @@ func (w *imageWriter) valueOf(ordinal int, v inbound.Value) (any, error) {
 			return nil, errBadStep(fmt.Errorf("column %s: %w", w.schema[ordinal].Name, err))
 		}
 		given, from = doc, to
+	case types.IsTextOnly(to) && readsAsUTF8(to.(sql.StringType).CharacterSet(), v.Bytes):
+		given, from = encodings.BytesToString(v.Bytes), types.LongText
 	case types.IsText(to) || types.IsGeometry(to):
 		given, from = slices.Clip(v.Bytes), types.LongBlob
 	default:
@@ -223,6 +238,12 @@ func (w *imageWriter) valueOf(ordinal int, v inbound.Value) (any, error) {
 	}
 	stored, misfit, err := w.Convert(ordinal, given, from, 1)
 	return stored, cmp.Or(err, misfit)
+}
+
+// readsAsUTF8 reports whether text in a character set needs no conversion, which costs more than all else that is done with it.
+func readsAsUTF8(charset sql.CharacterSetID, text []byte) bool {
+	return charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_utf8mb3 ||
+		charset == sql.CharacterSet_latin1 && !slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf })
 }
 
 // withoutSign undoes the extension of the sign of an unsigned integer that is at most largest.

@@ -24,14 +24,15 @@ func (s *source) check(ctx context.Context, follow bool) (problems Problems, _ e
 		return nil, err
 	}
 	// Without one of the first five, the source would hide some objects, and give no error. Each has its alternatives.
-	needed := [][]string{{"SELECT"}, {"SHOW VIEW"}, {"TRIGGER"}, {"EVENT"}, {"SELECT ON *.*", "SHOW_ROUTINE", "EXECUTE"}, {"RELOAD", "FLUSH_TABLES"}}
+	const all = "ALL PRIVILEGES"
+	needed := [][]string{{"SELECT", all}, {"SHOW VIEW", all}, {"TRIGGER", all}, {"EVENT", all}, {"SELECT ON *.*", "SHOW_ROUTINE", "EXECUTE", all}, {"RELOAD", "FLUSH_TABLES"}}
 	if follow {
 		needed = append(needed, []string{"REPLICATION SLAVE"}, []string{"REPLICATION CLIENT", "BINLOG MONITOR"})
 		s.checkLog(ctx, &problems)
 	}
-	for i, any := range needed {
-		if any = append(any, "ALL PRIVILEGES ON *.*"); !slices.ContainsFunc(any, func(p string) bool { return held[p] }) && (i >= 5 || !held["ALL PRIVILEGES"]) {
-			problems.add("account %s: it needs the privilege %s", s.login.User, any[0])
+	for _, choices := range needed {
+		if !held[all+" ON *.*"] && !slices.ContainsFunc(choices, func(p string) bool { return held[p] }) {
+			problems.add("account %s: it needs the privilege %s", s.login.User, choices[0])
 		}
 	}
 	tables, err := s.texts(ctx, `SELECT TABLE_NAME, IF(TABLE_TYPE = 'BASE TABLE', ENGINE, TABLE_TYPE) FROM information_schema.TABLES
@@ -42,9 +43,13 @@ func (s *source) check(ctx context.Context, follow bool) (problems Problems, _ e
 	return problems, err
 }
 
+var neededSettings = [][2]string{
+	{"log_bin", "ON"}, {"binlog_format", "ROW"}, {"binlog_row_image", "FULL"}, {"binlog_row_value_options", ""}, {"binlog_alter_two_phase", "OFF"},
+}
+
 func (s *source) checkLog(ctx context.Context, problems *Problems) {
-	for _, needed := range [][2]string{{"log_bin", "ON"}, {"binlog_format", "ROW"}, {"binlog_row_image", "FULL"}, {"binlog_row_value_options", ""}} {
-		if is := s.variables[needed[0]]; is != needed[1] {
+	for _, needed := range neededSettings {
+		if is, exists := s.variables[needed[0]]; exists && is != needed[1] {
 			problems.add("setting %s: it is '%s', and must be '%s'", needed[0], is, needed[1])
 		}
 	}

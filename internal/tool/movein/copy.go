@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,9 +25,9 @@ import (
 
 const (
 	rangeBytes, rangeRows = 16 << 20, 100_000
-	chunkBytes            = 1 << 20
-	// smallTableBytes is the most that goes by an ordinary commit, which starts sooner than a bulk import.
-	smallTableBytes = 128 << 10
+	// A table of one range goes by ordinary commits, since a bulk import takes seconds and a node runs few at once.
+	chunkBytes, commitBytes = 1 << 20, 256 << 10
+	tablesAtOnce            = 16
 )
 
 // copyAll makes the first copy, and returns its position. A snapshot ends with its connections, so
@@ -98,16 +97,15 @@ func (m *Move) copyTables(ctx context.Context, s *snapshot, left map[string]*tab
 	}
 	m.report(func(p *Progress) { p.EstimatedRows = p.CopiedRows + estimate })
 	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(m.Connections)
+	all.SetLimit(tablesAtOnce)
 	for _, c := range copies {
 		c.group, c.ctx = errgroup.WithContext(ctx)
-		c.start = sync.OnceValue(func() error { return c.alter(c.ctx, "START IMPORT 'copy'") })
 		err := c.readRanges(s)
 		all.Go(func() error {
 			c.group.Go(func() error { return err })
 			err := c.group.Wait()
-			if chunks := c.chunks.Load(); err == nil && chunks > 0 {
-				err = c.alter(ctx, fmt.Sprintf("FINISH IMPORT 'copy' AFTER %d CHUNKS", chunks))
+			if err == nil && c.inBulk {
+				err = c.alter(ctx, fmt.Sprintf("FINISH IMPORT 'copy' AFTER %d CHUNKS", c.chunks.Load()))
 			}
 			c.finished = err == nil
 			return err
@@ -131,7 +129,7 @@ type tableCopy struct {
 	ctx     context.Context
 	group   *errgroup.Group
 	senders *semaphore.Weighted
-	start   func() error // begins the bulk import, once
+	inBulk  bool
 
 	chunks, sentRows atomic.Int64
 	finished         bool
@@ -161,10 +159,17 @@ func (c *tableCopy) readRanges(s *snapshot) error {
 		if err != nil {
 			return err
 		}
-		condition, whole := c.between(after, last), after == nil && last == nil
+		if after == nil && (last != nil || c.rows*c.rowBytes > rangeBytes) {
+			c.inBulk = true
+			if err := c.alter(c.ctx, "START IMPORT 'copy'"); err != nil {
+				s.idle <- conn
+				return err
+			}
+		}
+		condition := c.between(after, last)
 		c.group.Go(func() error {
 			defer func() { s.idle <- conn }()
-			return c.readRange(s.ctx, conn, condition, whole)
+			return c.readRange(s.ctx, conn, condition)
 		})
 		after = last
 		if last == nil {
@@ -173,36 +178,30 @@ func (c *tableCopy) readRanges(s *snapshot) error {
 	}
 }
 
-func (c *tableCopy) readRange(ctx context.Context, conn *sql.Conn, condition string, whole bool) error {
+func (c *tableCopy) readRange(ctx context.Context, conn *sql.Conn, condition string) error {
 	var images []byte
 	var rows int64
 	var bytes int
 	err := c.eachRow(ctx, conn, c.columns, condition, func(row []driver.Value) (err error) {
 		rows, bytes = rows+1, bytes+appendImage(&images, row)
-		if bytes >= chunkBytes {
-			err = c.send(images, rows, true)
-			images, rows, bytes = make([]byte, 0, chunkBytes+chunkBytes/8), 0, 0
+		if bytes >= chunkBytes || bytes >= commitBytes && !c.inBulk {
+			err = c.send(images, rows)
+			images, rows, bytes = make([]byte, 0, min(len(images), chunkBytes)*9/8), 0, 0
 		}
 		return err
 	})
 	if err != nil || rows == 0 {
 		return cmp.Or(c.ctx.Err(), ofSource(err))
 	}
-	return c.send(images, rows, !whole || len(images) > smallTableBytes || c.chunks.Load() > 0)
+	return c.send(images, rows)
 }
 
 // send has rows sent in the background.
-func (c *tableCopy) send(images []byte, rows int64, inBulk bool) error {
+func (c *tableCopy) send(images []byte, rows int64) error {
 	with := forRows
-	if inBulk {
-		if err := c.start(); err != nil {
-			c.group.Go(func() error { return err }) // which is not the source's
-			<-c.ctx.Done()
-		}
-	}
 	if err := c.senders.Acquire(c.ctx, 1); err != nil {
 		return err
-	} else if inBulk {
+	} else if c.inBulk {
 		with.chunk = c.chunks.Add(1)
 	}
 	c.sentRows.Add(rows)

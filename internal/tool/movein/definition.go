@@ -87,7 +87,7 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	if text, err = s.ours(); err == errWritesRows {
 		return nil, r.checkForeignWrite(ctx, s)
 	} else if text == "" {
-		r.isolated = r.isolated && r.open // a savepoint defines nothing
+		r.isolated = false
 		return nil, err
 	} else if e.ErrorCode != 0 {
 		return nil, fmt.Errorf("a statement failed part of the way, with error %d: %.200q", e.ErrorCode, text)

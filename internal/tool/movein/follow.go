@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/inbound"
@@ -28,6 +29,7 @@ type follower struct {
 	*comparer
 	log      *logReader
 	sent     inbound.Position // where the steps that have been sent lead
+	defined  inbound.Position // and the last of them that had DDL
 	sentAt   time.Time
 	inFlight chan flight
 }
@@ -72,8 +74,13 @@ func (m *Move) follow(ctx context.Context, status inbound.Status, meanwhile func
 }
 
 func (f *follower) sendBatches(ctx context.Context, group *errgroup.Group) error {
-	for {
+	mostBytes := int64(batchesInFlight * f.log.batchBytes)
+	for room := semaphore.NewWeighted(mostBytes); ; {
 		b, stop := f.log.gather(ctx, batchEvery)
+		bytes := min(int64(b.bytes), mostBytes)
+		if err := room.Acquire(ctx, bytes); err != nil {
+			return err
+		}
 		step, with := f.stepFor(b)
 		this := flight{b, f.sent, make(chan error, 1), stop}
 		select {
@@ -82,6 +89,7 @@ func (f *follower) sendBatches(ctx context.Context, group *errgroup.Group) error
 			return ctx.Err()
 		}
 		group.Go(func() error {
+			defer room.Release(bytes)
 			this.outcome <- f.commit(ctx, step, with)
 			return nil
 		})
@@ -93,12 +101,12 @@ func (f *follower) sendBatches(ctx context.Context, group *errgroup.Group) error
 
 // stepFor returns nil if a batch is not worth a commit.
 func (f *follower) stepFor(b *batch) (*inbound.Step, settings) {
-	step, with := &inbound.Step{Verb: inbound.Apply, From: f.sent, To: b.end, Early: true}, forRows
+	step, with := &inbound.Step{Verb: inbound.Apply, From: f.sent, To: b.end, Early: true, Defined: f.defined}, forRows
 	for _, c := range b.changes {
 		step.Changes = append(step.Changes, c.Change)
 	}
 	if b.definition != nil {
-		step.Definition, with = &b.definition.Definition, b.definition.settings
+		step.Definition, with, f.defined = &b.definition.Definition, b.definition.settings, b.end
 	} else if len(b.changes) == 0 && (!f.sent.Before(b.end) || time.Since(f.sentAt) < idleCommitEvery || !f.Follow) {
 		return nil, with
 	}

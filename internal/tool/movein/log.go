@@ -1,7 +1,6 @@
 package movein
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +33,7 @@ type batch struct {
 type change struct {
 	inbound.Change
 	rows [][]any
+	part int // of its transaction
 }
 
 // wholeBatches is how many times batchBytes a transaction may be, and still commit as a whole.
@@ -51,10 +51,11 @@ type logReader struct {
 
 	at         inbound.Position // after the last event
 	nextFile   string
-	located    bool   // the source has described the file
-	open       bool   // a transaction is
-	eventBytes uint64 // of the rows since at.Offset
-	pending    batch  // the changes of the open transaction
+	located    bool           // the source has described the file
+	open       bool           // a transaction is
+	eventBytes uint64         // of the rows since at.Offset
+	pending    batch          // the changes of the open transaction
+	savepoints map[string]int // its parts before each; its beginning has no name
 	next       batch
 	ready      []*batch
 	isolated   bool // nothing outside the database is known to refer to it
@@ -82,7 +83,7 @@ func (s *source) readLog(from inbound.Position) (_ *logReader, err error) {
 		cfg.TLSConfig = s.login.TLS
 	}
 	from.Part = 0
-	r := &logReader{source: s, syncer: replication.NewBinlogSyncer(cfg), at: from, nextFile: from.File}
+	r := &logReader{source: s, syncer: replication.NewBinlogSyncer(cfg), at: from, nextFile: from.File, savepoints: map[string]int{}}
 	if r.stream, err = r.syncer.StartSync(mysql.Position{Name: from.File, Pos: from.Offset}); err != nil {
 		r.syncer.Close()
 	}
@@ -162,7 +163,9 @@ func (r *logReader) take(ctx context.Context, e *replication.BinlogEvent, outer 
 	case *replication.GTIDEvent:
 		r.pending.asOf = event.ImmediateCommitTime()
 	case *replication.MariadbGTIDEvent:
-		r.open = !event.IsStandalone()
+		if !event.IsStandalone() {
+			r.begin()
+		}
 	case *replication.TransactionPayloadEvent:
 		for i := 0; i < len(event.Events) && err == nil; i++ {
 			err = r.take(ctx, event.Events[i], outer)
@@ -202,7 +205,7 @@ func (r *logReader) beginFile(h *replication.EventHeader) error {
 		r.at.Created, r.located = h.Timestamp, true
 	case number(r.nextFile) != number(r.at.File)+1:
 		return fmt.Errorf("the log goes on at %s, so some of it is missing", r.nextFile)
-	case r.open && r.at.Part > len(r.pending.changes):
+	case r.open && r.rollBack("") != nil:
 		return errors.New("the source has crashed in a large transaction, a part of which has been applied")
 	default:
 		r.at = inbound.Position{File: r.nextFile, Created: h.Timestamp, Offset: h.LogPos}
@@ -222,7 +225,7 @@ func (r *logReader) takeRows(e *replication.RowsEvent) error {
 	if !r.isOurs(string(e.Table.Schema)) {
 		return nil
 	}
-	c := change{inbound.Change{Table: string(e.Table.Table), Flags: imagesOf[e.Type()], Columns: int(e.ColumnCount)}, e.Rows}
+	c := change{inbound.Change{Table: string(e.Table.Table), Flags: imagesOf[e.Type()], Columns: int(e.ColumnCount)}, e.Rows, r.at.Part + 1}
 	if c.Flags == 0 || slices.ContainsFunc(e.SkippedColumns, func(skipped []int) bool { return len(skipped) > 0 }) {
 		return fmt.Errorf("a change to table %s has a partial row image; every session needs binlog_row_image = FULL, and no binlog_row_value_options", c.Table)
 	}
@@ -245,13 +248,19 @@ func (r *logReader) takeRows(e *replication.RowsEvent) error {
 }
 
 func (r *logReader) takeQuery(ctx context.Context, e *replication.QueryEvent, h *replication.EventHeader) error {
-	switch {
-	case string(e.Query) == "BEGIN":
-		r.open = true
+	switch verb, savepoint, _ := strings.Cut(string(e.Query), " "); verb {
+	case "BEGIN":
+		r.begin()
 		return nil
-	case bytes.HasPrefix(e.Query, []byte("ROLLBACK")) && r.at.Part > 0:
-		return errors.New("a transaction has rolled back rows that the log holds, as one does that also changes a table with no transactions")
-	case string(e.Query) == "COMMIT", string(e.Query) == "ROLLBACK":
+	case "SAVEPOINT":
+		r.savepoints[strings.ToLower(savepoint)] = r.at.Part
+		return nil
+	case "ROLLBACK":
+		if err := r.rollBack(strings.ToLower(strings.TrimPrefix(savepoint, "TO "))); err != nil || savepoint != "" {
+			return err
+		}
+		fallthrough
+	case "COMMIT":
 		r.commit(h)
 		return nil
 	}
@@ -264,7 +273,7 @@ func (r *logReader) takeQuery(ctx context.Context, e *replication.QueryEvent, h 
 		r.at.Part++
 	}
 	isNew := r.applied.Before(r.at)
-	if !r.open { // or else it is a savepoint, or a CREATE TABLE ... SELECT whose rows follow
+	if !r.open { // or else it is a CREATE TABLE ... SELECT whose rows follow
 		r.commit(h)
 	}
 	if def != nil && isNew {
@@ -273,6 +282,25 @@ func (r *logReader) takeQuery(ctx context.Context, e *replication.QueryEvent, h 
 	} else if def != nil {
 		r.replay(&batch{definition: def})
 	}
+	return nil
+}
+
+func (r *logReader) begin() {
+	clear(r.savepoints)
+	r.open, r.savepoints[""] = true, r.at.Part
+}
+
+// rollBack takes back rows that the log holds. It has them if their transaction also used a temporary table, or one with no transactions.
+func (r *logReader) rollBack(savepoint string) error {
+	to, known := r.savepoints[savepoint]
+	from := r.at
+	from.Part = to
+	if r.at.Before(r.applied) || r.at.Part == r.savepoints[""] {
+		return nil
+	} else if !known || from.Before(r.next.end) || from.Before(r.applied) {
+		return errors.New("a large transaction has rolled back rows that have been applied")
+	}
+	r.pending.changes = slices.DeleteFunc(r.pending.changes, func(c change) bool { return c.part > to })
 	return nil
 }
 

@@ -145,6 +145,12 @@ func (m *Move) DryRun(ctx context.Context) (_ Problems, err error) {
 		return nil, err
 	}
 	_, problems, err := m.defineAndCheck(ctx)
+	real := target{server: server{m.Database, m.target.pool, nil}}
+	if status, unknown := real.status(ctx); unknown == nil && status.Importer == "" {
+		if objects, _ := real.objects(ctx); len(objects) > 0 || status.Source.URL != "" {
+			problems.add("database %s: Varve has one of that name, which is in use", m.Database)
+		}
+	}
 	return problems, err
 }
 

@@ -3,6 +3,7 @@ package movein
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -78,9 +79,7 @@ func (s *source) describe(ctx context.Context, o *object) error {
 		o.create = row[1]
 	case "VIEW":
 		o.create, o.collation = row[1], row[3]
-	case "EVENT":
-		o.create = row[3]
-	default:
+	case "PROCEDURE", "TRIGGER":
 		o.sqlMode, o.create, o.collation = row[1], row[2], row[4]
 	}
 	return nil
@@ -111,7 +110,9 @@ func (m *Move) dropAll(ctx context.Context, objects []object) error {
 func (m *Move) createAll(ctx context.Context, objects []object) (problems Problems, _ error) {
 	refusals := make([]error, len(objects))
 	create := func(ctx context.Context, i int) error {
-		if objects[i].create == "" {
+		if kind := objects[i].kind; kind == "FUNCTION" || kind == "EVENT" {
+			refusals[i] = errors.New("stored functions and events are not supported")
+		} else if objects[i].create == "" {
 			refusals[i] = fmt.Errorf("%s may not read its definition", m.source.login.User)
 		} else if refusals[i] = m.define(ctx, objects[i].create, objects[i].settings); isTransient(refusals[i]) || importer.CodeOf(refusals[i]) == 0 {
 			return refusals[i]

@@ -40,7 +40,7 @@ func (s statement) at(i int) parse.Token {
 // ours returns what the statement does to the database that is moving, as DDL, or "" if that is nothing.
 func (s statement) ours() (string, error) {
 	switch verb := s.at(0); {
-	case len(s.tokens) == 0, verb.Is("savepoint", "rollback", "grant", "revoke", "flush", "analyze", "optimize", "repair"), verb.Is("set") && s.at(1).Is("password", "default"):
+	case len(s.tokens) == 0, verb.Is("grant", "revoke", "flush", "analyze", "optimize", "repair"), verb.Is("set") && s.at(1).Is("password", "default"):
 		return "", nil
 	case verb.Is("xa"):
 		return "", errors.New("the log has an XA transaction, which cannot be followed")
