@@ -231,7 +231,7 @@ func (b *binder) variable(s *scope, v variableName) expr.Expr {
 	if v.system != "" {
 		return must(b.build.SystemVariable(v.name, v.system))
 	}
-	b.out.Unshared = true // its type is that of the value that it has in this session
+	b.out.Variables = append(b.out.Variables, must(expr.TypeOfVariable(b.ctx, strings.ToLower(v.name))))
 	return must(b.build.UserVariable(v.name))
 }
 

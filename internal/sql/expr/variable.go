@@ -31,7 +31,7 @@ func (b *Builder) useOf(name string) *variableUse {
 }
 
 // UserVariable is @Name. As in MySQL, it has the type of the value that it had when the statement
-// was bound, so a plan that reads one is right for that execution alone.
+// was bound, so a plan that reads one is right only while its VariableType holds.
 type UserVariable struct {
 	Name string
 	t    sql.Type
@@ -40,17 +40,35 @@ type UserVariable struct {
 	untyped bool // it was NULL, so t is only a guess
 }
 
+// VariableType is all that binding learns of a user variable.
+type VariableType struct {
+	name string
+	t    sql.Type
+}
+
+// TypeOfVariable returns the present type of @name.
+func TypeOfVariable(ctx *sql.Context, name string) (VariableType, error) {
+	t, v, err := ctx.GetUserVariable(ctx, name)
+	if v == nil || t == nil {
+		t = types.Null
+	}
+	return VariableType{name, t}, err
+}
+
+// Holds reports whether the variable has that type in a session.
+func (then VariableType) Holds(ctx *sql.Context) bool {
+	now, err := TypeOfVariable(ctx, then.name)
+	return err == nil && SameType(now.t, then.t)
+}
+
 // UserVariable returns @name.
 func (b *Builder) UserVariable(name string) (Expr, error) {
 	name = strings.ToLower(name)
-	t, v, err := b.Ctx.GetUserVariable(b.Ctx, name)
-	use := b.useOf(name)
-	switch {
-	case use.assigned != nil && kindOf(use.assigned) != kindNull:
+	found, err := TypeOfVariable(b.Ctx, name)
+	t, use := found.t, b.useOf(name)
+	if use.assigned != nil && kindOf(use.assigned) != kindNull {
 		t = cmp.Or(use.widened, use.assigned)
 		use.read = cmp.Or(use.read, b.variableType(t))
-	case v == nil || t == nil:
-		t = types.Null
 	}
 	return &UserVariable{name, b.variableType(t), use, kindOf(t) == kindNull}, err
 }

@@ -50,6 +50,8 @@ type Statement struct {
 
 	// Unshared says that the plan holds only for the execution that it was bound for.
 	Unshared bool
+	// Variables has the user variables that it reads. It holds only where they have these types.
+	Variables []expr.VariableType
 
 	// CountsFoundRows is SQL_CALC_FOUND_ROWS. It is the Limit that is to go on counting.
 	CountsFoundRows *Limit

@@ -189,7 +189,7 @@ func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error)
 	if src.reusable {
 		variants, _ := pl.Cache.plans.Get(src.key)
 		for _, q := range variants {
-			params, ok := q.takes(src)
+			params, ok := q.takes(ctx, src)
 			if !ok {
 				continue
 			}

@@ -35,8 +35,13 @@ type Query struct {
 
 type localName struct{ qualifier, name string }
 
-// takes returns the values of all the plan's parameters, if it was made for such values.
-func (q *Query) takes(src source) (params []any, ok bool) {
+// takes returns the values of all the plan's parameters, if it was made for such values, and such user variables.
+func (q *Query) takes(ctx *sql.Context, src source) (params []any, ok bool) {
+	for _, variable := range q.Variables {
+		if !variable.Holds(ctx) {
+			return nil, false
+		}
+	}
 	params = slices.Clip(src.values)
 	for i, p := range q.Params {
 		var t sql.Type
