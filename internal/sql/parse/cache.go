@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -16,7 +17,8 @@ const maxCachedBytes = 16 << 10
 // Cache keeps parsed statements for all of a node's sessions. A tree depends on nothing but
 // its text and the parser's options, so tenants may share it.
 type Cache struct {
-	known *memo.Cache[cacheKey, *Statement] // nil for a text that does not parse
+	known  *memo.Cache[cacheKey, *Statement] // nil for a text that does not parse
+	placed *memo.Cache[placement, *Statement]
 }
 
 type cacheKey struct {
@@ -25,27 +27,28 @@ type cacheKey struct {
 }
 
 // NewCache returns a cache that holds about so many bytes.
-func NewCache(bytes int64) *Cache { return &Cache{memo.New[cacheKey, *Statement](bytes)} }
+func NewCache(bytes int64) *Cache {
+	return &Cache{memo.New[cacheKey, *Statement](bytes), memo.New[placement, *Statement](bytes / 8)}
+}
 
-// Match returns a prepared statement and arguments that mean the same as text, or nil. So
-// statements that differ only in their constants are parsed and planned once.
-func (c *Cache) Match(text string, options sqlparser.ParserOptions) (*Statement, []sqltypes.Value) {
-	if len(text) > maxCachedBytes {
-		return nil, nil
-	} else if s := usualBoundaries[text]; s != nil {
-		return s, nil
+// Match returns a prepared statement and arguments that mean the same as the first statement of text, and the rest as Parse
+// does. Otherwise it returns nil. So statements that differ only in their constants are parsed and planned once.
+func (c *Cache) Match(text string, options sqlparser.ParserOptions) (_ *Statement, args []sqltypes.Value, rest string) {
+	l := lexer{text: text[:min(len(text), maxCachedBytes)], ansiQuotes: options.AnsiQuotes}
+	if first, _, _ := strings.Cut(text[:min(len(text), len(startTransaction)+1)], ";"); usualBoundaries[first] != nil {
+		return usualBoundaries[first], nil, strings.TrimLeft(text[len(first):], separators)
 	}
 	var few [48]Token
-	l := lexer{text: text, ansiQuotes: options.AnsiQuotes}
 	tokens, err := tokenize(&l, few[:0])
-	if err != nil || len(tokens) == 0 || !tokens[0].Is(queriesAndWrites...) && !callsOwnProcedure(tokens) || l.wrapped || strings.Trim(text[l.at:], separators) != "" {
-		return nil, nil
+	cutShort := l.at == len(l.text) && l.at < len(text)
+	if err != nil || cutShort || len(tokens) == 0 || !tokens[0].Is(queriesAndWrites...) && !callsOwnProcedure(tokens) || l.wrapped {
+		return nil, nil, ""
 	}
-	shape, args := template(text, tokens)
+	shape, args := template(text[:l.at], tokens)
 	if s, _ := c.lookUp(shape, options); s != nil && s.Params == len(args) {
-		return s, args
+		return s, args, strings.TrimLeft(text[l.at:], separators)
 	}
-	return nil, nil
+	return nil, nil, ""
 }
 
 // Prepare is the package's Prepare. Some drivers prepare a statement anew each time that they run it.
@@ -54,6 +57,25 @@ func (c *Cache) Prepare(text string, options sqlparser.ParserOptions) (*Statemen
 		return Prepare(text, options)
 	}
 	return c.Stored(text, options)
+}
+
+type placement struct {
+	*Statement
+	database  string
+	collation sql.CollationID
+}
+
+// Placed is InDatabase and InCollation. Sessions share the copy, so that it stays in the processor's cache.
+func (c *Cache) Placed(s *Statement, database string, collation sql.CollationID) *Statement {
+	key := placement{s, database, collation}
+	placed, ok := c.placed.Get(key)
+	if !ok {
+		placed = s.InDatabase(database).InCollation(collation)
+		if c.Has(s.Text, s.origin.options()) {
+			c.placed.Put(key, placed, 256+s.Bytes())
+		}
+	}
+	return placed
 }
 
 // Stored parses the definition of a view or a routine. Its plans are found by the addresses

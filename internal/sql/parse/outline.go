@@ -17,7 +17,7 @@ const (
 func clauseOf(t, previous Token) (clause, bool) {
 	var lower [len("returning")]byte
 	if t.Kind != Word || len(t.Text) > len(lower) {
-		return inOther, t.Is(";")
+		return inOther, t.sign() == ';'
 	}
 	for i := range len(t.Text) {
 		lower[i] = t.Text[i] | ('a' - 'A') // which makes no letter of anything else
@@ -43,6 +43,14 @@ func clauseOf(t, previous Token) (clause, bool) {
 	return 0, false
 }
 
+// sign returns a symbol of one byte, or else zero. It is quicker than Is, for what is asked of every token.
+func (t Token) sign() byte {
+	if t.Kind == Symbol && len(t.Text) == 1 {
+		return t.Text[0]
+	}
+	return 0
+}
+
 // tokenize returns the tokens of the first statement of a text, outlined. Those of a routine go on
 // to the end of the text, as it may have semicolons inside. It stops early at one that is too deep.
 func tokenize(l *lexer, tokens []Token) ([]Token, error) {
@@ -54,25 +62,27 @@ func tokenize(l *lexer, tokens []Token) ([]Token, error) {
 	var few [8]level
 	outer, at := few[:0], level{open: -1}
 	var depth depthGauge
-	compound, previous := false, Token{}
+	defines, compound, previous := false, false, Token{}
 	for t, ok := l.next(); ok; t, ok = l.next() {
-		if t.Is(";") && len(tokens) == 0 {
+		sign := t.sign()
+		if sign == ';' && len(tokens) == 0 {
 			continue
-		} else if t.Is(";") && !compound {
+		} else if sign == ';' && !compound {
 			l.at = t.Start
 			break
 		}
-		compound = compound || len(tokens) > 0 && tokens[0].Is("create", "alter") && t.Is("procedure", "trigger", "function", "event")
+		defines = defines || len(tokens) == 0 && t.Is("create", "alter")
+		compound = compound || defines && t.Is("procedure", "trigger", "function", "event")
 		if c, begins := clauseOf(t, previous); begins {
 			at.clause = c
 		}
-		if t.Is(")") && len(outer) > 0 {
+		if sign == ')' && len(outer) > 0 {
 			t.partner, tokens[at.open].partner = at.open, int32(len(tokens))
 			at, outer = outer[len(outer)-1], outer[:len(outer)-1]
 		}
 		t.clause, t.named = at.clause, at.named || at.clause == inSelectList || at.clause == inGrouping
 		t.nested = len(outer) > 0
-		if t.Is("(") {
+		if sign == '(' {
 			outer, at = append(outer, at), level{int32(len(tokens)), at.clause, t.named}
 		}
 		if !depth.add(t) {

@@ -98,8 +98,8 @@ func (p *Parser) parseUTF8(text string, several bool) (st *parse.Statement, args
 	} else if st != nil && (several || rest == "") {
 		return st, nil, rest, nil
 	}
-	if st, args = p.Cache.Statements.Match(text, p.Vars.Parser); st != nil {
-		return st, args, "", nil
+	if st, args, rest = p.Cache.Statements.Match(text, p.Vars.Parser); st != nil && (several || rest == "") {
+		return st, args, rest, nil
 	}
 	if err := p.Afford(p.Process.Context(), text); err != nil {
 		return nil, nil, "", err
