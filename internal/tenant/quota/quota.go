@@ -33,6 +33,7 @@ type Shares struct {
 	limits  Limits
 	started time.Time
 	arrived chan struct{} // wakes the dispatcher
+	tickets sync.Pool
 
 	// These two are all that a statement touches while there are processors to spare. They seldom change.
 	saturated atomic.Bool // changes under mu
@@ -63,7 +64,9 @@ type Stats struct {
 
 // New returns Shares that hold back no statement until Dispatch runs.
 func New(limits Limits) *Shares {
-	return &Shares{limits: limits, started: time.Now().Add(-1), arrived: make(chan struct{}, 1), tenants: map[string]*tenant{}}
+	s := &Shares{limits: limits, started: time.Now().Add(-1), arrived: make(chan struct{}, 1), tenants: map[string]*tenant{}}
+	s.tickets.New = func() any { return &ticket{called: make(chan error, 1)} }
+	return s
 }
 
 // now is never zero.

@@ -18,6 +18,8 @@ const (
 	// fewer than earlyYields times, is on probation: if it proves long, it queues as a new transaction again.
 	earlyYields = 16
 	spared      = earlyYields + 1
+	// longBacklog is about as many short statements as a round takes.
+	longBacklog = 16
 )
 
 // Statement is what the queue needs to know of one. Those with the same fingerprint are expected to take about as long.
@@ -47,6 +49,8 @@ type usage struct {
 	yields  atomic.Int32 // its calls of Yield, up to earlyYields, or else spared
 	refused atomic.Bool  // after it had begun
 
+	backlogged bool
+
 	// Shares.mu guards the rest.
 	shape     uint64        // zero if it began before the processors were saturated
 	slices    int           // how often it has yielded
@@ -63,6 +67,7 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 		s.Spare()
 	}
 	if all.hasRoom() {
+		s.backlogged = false
 		return nil
 	}
 	shape, now := maphash.String(shapeSeed, st.Fingerprint()), all.now()
@@ -74,6 +79,7 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 		lane = newShort
 	}
 	s.shape, s.slices, s.foreseen, s.roundEnds = shape, 0, lane == newLong, 0
+	s.backlogged = s.tenant.waiting >= longBacklog
 	if lane != newLong && now < all.spareUntil {
 		all.mu.Unlock()
 		s.beginSlice(now)
@@ -81,6 +87,10 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 	}
 	return s.waitAndUnlock(ctx, lane, now)
 }
+
+// Backlogged reports whether many of the tenant's statements were waiting when the last one began. Its client then gains
+// more from the node's efficiency than it loses by a short delay. It is for the goroutine that calls Begin.
+func (s *Seat) Backlogged() bool { return s.backlogged && s.shares.saturated.Load() }
 
 // Spare says that the running statement is about to have an effect, and so may no longer be refused.
 func (s *Seat) Spare() { s.yields.Store(spared) }
@@ -149,7 +159,8 @@ func (s *Seat) waitAndUnlock(ctx context.Context, lane lane, now time.Duration) 
 		all.mu.Unlock()
 		return nil
 	}
-	w := &ticket{seat: s, tenant: s.tenant, lane: lane, arrived: now, arrivedAtWork: all.overload.work, called: make(chan error, 1)}
+	w := all.tickets.Get().(*ticket)
+	*w = ticket{seat: s, tenant: s.tenant, lane: lane, arrived: now, arrivedAtWork: all.overload.work, called: w.called}
 	w.young = lane == yielded && s.slices < youngSlices
 	w.foreseen = w.young && s.foreseen
 	s.since.Store(0)
@@ -160,6 +171,7 @@ func (s *Seat) waitAndUnlock(ctx context.Context, lane lane, now time.Duration) 
 
 	select {
 	case err := <-w.called:
+		all.tickets.Put(w)
 		if err == nil {
 			s.beginSlice(all.now())
 		}
