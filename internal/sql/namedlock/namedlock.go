@@ -137,7 +137,7 @@ type Holder struct {
 
 // NewHolder returns a holder that has no locks. stalls is told when it waits for one.
 func (t *Table) NewHolder(session lock.Label, memory *workmem.Account, stalls base.StallObserver) *Holder {
-	return &Holder{table: t, session: session, memory: memory, stalls: stalls, held: map[Name]int32{}, heldIn: map[string]int{}}
+	return &Holder{table: t, session: session, memory: memory, stalls: stalls}
 }
 
 // HoldsAny reports whether the session holds a lock.
@@ -196,6 +196,9 @@ func (h *Holder) Acquire(ctx context.Context, name Name, lease Lease, deadline t
 	defer h.table.endWait(h.session)
 	h.stalls.StallBegan()
 	defer h.stalls.StallEnded()
+	if h.held == nil { // most sessions take none, and each of their statements would fetch an empty map from memory
+		h.held, h.heldIn = map[Name]int32{}, map[string]int{}
+	}
 	for h.held[name] == 0 {
 		other := h.table.take(name, h.session, lease)
 		if other == nil {

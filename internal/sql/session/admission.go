@@ -55,6 +55,9 @@ func (s *Session) awaitTurn(ctx context.Context, req *request) error {
 	return s.admission.Begin(ctx, st, standing)
 }
 
+// Backlogged is quota.Seat.Backlogged.
+func (s *Session) Backlogged() bool { return s.admission.Backlogged() }
+
 // Yield implements expr.Sharer.
 func (s *Session) Yield(ctx context.Context) error { return s.admission.Yield(ctx) }
 

@@ -3,6 +3,9 @@ package session
 import (
 	"context"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -74,6 +77,10 @@ func (s *Session) KeepFewerPrepared(bytes int64) {
 // FinishStatement gives back the memory of the last statement. Call it when its result has been sent.
 func (s *Session) FinishStatement() {
 	*s.run = idle // which has the statement's text, tree and arguments
+	s.out = output.Buffer{}
+	if s.timed.shared != nil {
+		s.timed.shared.ApplyOpts(sql.WithQuery(""))
+	}
 	s.memory.keepTransaction(s.tx.heldBytes())
 	s.memory.Keep(s.tx.log.variableBytes - s.memory.oldValueBytes)
 	s.memory.oldValueBytes = s.tx.log.variableBytes

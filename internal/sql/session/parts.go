@@ -13,32 +13,39 @@ import (
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/readonly"
 	"github.com/varvedb/varve/internal/sql/variable"
+	"github.com/varvedb/varve/internal/sql/workmem"
+	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
 // busyParts are those that every statement touches, in one allocation. A session waits so long between statements
 // that they leave the processor's caches, and neighbours are fetched together, through one entry of the TLB.
 type busyParts struct {
 	Session
-	state      sql.BaseSession
-	template   sql.Context
-	access     privilege.Checker
-	vars       variable.Set
-	memory     memoryAccount
-	tracker    workTracker
-	waits      storeWaits
-	reads      readObserver
-	run        execution
-	meter      statementMeter
-	hotRows    hotRowPolicy
-	tx         txnManager
-	retrier    retrier
-	parser     planner.Parser
-	databases  locator
-	locks      lockHost
-	boundaries boundaries
-	prepared   preparedStatements
-	planner    planner.Planner
-	queries    queryRunner
+	state       sql.BaseSession
+	template    sql.Context
+	process     process.Process
+	seat        quota.Seat
+	modes       readonly.Guard
+	work, reply workmem.Account
+	lockSet     lockset.Set
+	access      privilege.Checker
+	vars        variable.Set
+	memory      memoryAccount
+	tracker     workTracker
+	waits       storeWaits
+	reads       readObserver
+	run         execution
+	meter       statementMeter
+	hotRows     hotRowPolicy
+	tx          txnManager
+	retrier     retrier
+	parser      planner.Parser
+	databases   locator
+	locks       lockHost
+	boundaries  boundaries
+	prepared    preparedStatements
+	planner     planner.Planner
+	queries     queryRunner
 }
 
 // place is new(part), at a given address.
@@ -55,7 +62,7 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 	busy := new(busyParts)
 	s := &busy.Session
 	s.BaseSession, s.conn = place(&busy.state, *sql.NewBaseSessionWithClientServer("", client, conn.ID)), conn
-	s.core = core{engine: e, origin: origin, state: s.BaseSession, warnings: output.Warnings{Session: s.BaseSession}, admission: e.shares.NewSeat(), reads: &busy.reads, run: place(&busy.run, idle), dumpTool: dumpToolOf(conn)}
+	s.core = core{engine: e, origin: origin, state: s.BaseSession, warnings: output.Warnings{Session: s.BaseSession}, admission: place(&busy.seat, *e.shares.NewSeat()), reads: &busy.reads, run: place(&busy.run, idle), dumpTool: dumpToolOf(conn)}
 	s.router.local = s
 	e.addCore(s, client, busy)
 	s.addParts(busy)
@@ -67,11 +74,11 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 func (e *Engine) addCore(s *Session, client sql.Client, busy *busyParts) {
 	forwarded := s.origin != ""
 	principal := account.NewPrincipal(e, s.conn.Account, client, forwarded)
-	s.process = process.New(process.Connection{ID: s.conn.ID, Address: s.conn.Address, Client: client, Principal: principal, Forwarded: forwarded}, s.conn.Close)
+	s.process = place(&busy.process, *process.New(process.Connection{ID: s.conn.ID, Address: s.conn.Address, Client: client, Principal: principal, Forwarded: forwarded}, s.conn.Close))
 	s.access = place(&busy.access, *privilege.NewChecker(e.grants, principal, client))
-	s.modes = readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) })
+	s.modes = place(&busy.modes, *readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) }))
 	evict := func(again bool) { s.process.Evict(e.log, again) }
-	s.memory = place(&busy.memory, memoryAccount{Account: e.workMemory.NewAccount(evict), reply: e.replyMemory.NewAccount(evict)})
+	s.memory = place(&busy.memory, memoryAccount{Account: place(&busy.work, *e.workMemory.NewAccount(evict)), reply: place(&busy.reply, *e.replyMemory.NewAccount(evict))})
 	s.template = place(&busy.template, *sql.NewContext(s.process.Context(),
 		sql.WithSession(s),
 		sql.WithMemoryManager(e.memory),
@@ -98,9 +105,9 @@ func (s *Session) addParts(busy *busyParts) {
 	s.parser = place(&busy.parser, planner.Parser{Cache: s.engine.plans, Process: s.process, Vars: s.vars, Memory: s.memory.Account})
 	s.databases = place(&busy.databases, locator{core: c, tx: s.tx})
 	s.locks = place(&busy.locks, lockHost{core: c, tx: s.tx, retrier: s.retrier, parser: s.parser, databases: s.databases})
-	s.locks.Set = s.engine.locks.NewSet(lockset.Config{
+	s.locks.Set = place(&busy.lockSet, *s.engine.locks.NewSet(lockset.Config{
 		Host: s.locks, Process: s.process, Vars: s.vars, Memory: s.memory.Account, Origin: s.origin, StoreWaits: s.waits, LockWaits: &s.waits.idleWaits,
-	})
+	}))
 	if s.engine.clustered() {
 		s.tx.permit = s.locks.Pin
 	}

@@ -70,8 +70,9 @@ type Session struct {
 	*sql.BaseSession
 	core
 	conn     Conn
-	template *sql.Context // copied for each statement, as sql.NewContext takes a global lock
+	template *sql.Context // is copied, as sql.NewContext takes a global lock
 	timed    timedContext
+	out      output.Buffer // of the client's running statement
 
 	// Its transaction.
 	meter      *statementMeter
@@ -207,7 +208,7 @@ func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
 		s.noteUnparsed(err)
 		return nil, err
 	}
-	return st.InDatabase(s.GetCurrentDatabase()).InCollation(s.vars.Collation()), nil
+	return s.parser.Cache.Statements.Placed(st, s.GetCurrentDatabase(), s.vars.Collation()), nil
 }
 
 // Query runs one statement and returns all its rows.
@@ -347,11 +348,13 @@ func (s *Session) admit(database string) error {
 type timedContext struct {
 	parent, ctx context.Context
 	limit       time.Duration
+	shared      *sql.Context // over ctx: see newContext
 }
 
-func (t *timedContext) of(parent context.Context, limit time.Duration) context.Context {
+func (t *timedContext) of(parent context.Context, limit time.Duration, template *sql.Context) context.Context {
 	if t.parent != parent || t.limit != limit {
-		*t = timedContext{parent, system.WithStoreTimeout(parent, limit), limit}
+		ctx := system.WithStoreTimeout(parent, limit)
+		*t = timedContext{parent, ctx, limit, template.WithContext(ctx)}
 	}
 	return t.ctx
 }
@@ -360,7 +363,7 @@ func (t *timedContext) of(parent context.Context, limit time.Duration) context.C
 var mereOK Result
 
 func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	ctx = s.timed.of(ctx, s.vars.StoreTimeout)
+	ctx = s.timed.of(ctx, s.vars.StoreTimeout, s.template)
 	if execute, ok := req.Statement.AST.(*sqlparser.Execute); ok && !req.Describe {
 		if err := s.prepared.resolveExecute(req, execute); err != nil {
 			return nil, err
@@ -423,8 +426,12 @@ func accountDropped(user string) error {
 	return sqlerr.AccessDenied.New("Access denied for user '%s': the account has been dropped", user)
 }
 
+// newContext gives a client's statements the same one in turn, but for those whose work may outlast them.
 func (s *Session) newContext(ctx context.Context, req *request) *sql.Context {
-	c := s.template.WithContext(ctx)
+	c := s.timed.shared
+	if ctx != s.timed.ctx || req.Statement.Is(parse.CommitsItself) {
+		c = s.template.WithContext(ctx)
+	}
 	c.ApplyOpts(sql.WithQuery(req.Statement.Text))
 	c.SetQueryTime(req.time)
 	return c

@@ -34,7 +34,7 @@ func (st *preparedStatement) arguments(message []byte, ahead longData, encoding 
 	}
 	nulls := d.take(uint64(st.Params+7) / 8)
 	if d.number(1) != 0 {
-		st.types = d.types(st.types, st.Params)
+		st.types = d.types(st.fewTypes[:], st.Params)
 	}
 	if d.failed {
 		return nil, errMalformedExecute
@@ -58,10 +58,10 @@ func (st *preparedStatement) arguments(message []byte, ahead longData, encoding 
 	return args, nil
 }
 
-// types overwrites the earlier ones. It returns nil if they are malformed.
-func (d *decoder) types(earlier []querypb.Type, count int) []querypb.Type {
+// types uses room, if they fit. It returns nil if they are malformed.
+func (d *decoder) types(room []querypb.Type, count int) []querypb.Type {
 	const unsigned = 0x80
-	types := slices.Grow(earlier[:0], count)[:count]
+	types := slices.Grow(room[:0], count)[:count]
 	for i := range types {
 		code, flags := d.number(1), int64(0)
 		if d.number(1)&unsigned != 0 {

@@ -41,6 +41,8 @@ type preparedStatement struct {
 	id    uint32
 	types []querypb.Type // as the client last declared them, or nil
 	ahead longData
+
+	fewTypes [8]querypb.Type // which types usually is
 }
 
 // longData is the parameters that were sent ahead of a statement's next execution.
