@@ -103,22 +103,30 @@ func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as
 		}
 	}
 
-	made := Copy{Database: system.Database{Name: as, ID: base.NewDatabaseID()}}
-	unfinished := system.Tombstone{Database: made.Database, Dropped: s.now(), Stage: system.Unfinished}
-	settings := state.Settings(from.ID)
-	settings.ReadOnly, settings.Replicas = false, 0 // a copy is made to be written, and has no readers yet
-	err = s.System.Apply(ctx, system.Change{
-		Bury: []system.Tombstone{unfinished}, Configure: map[base.DatabaseID]system.Settings{made.ID: settings},
-	})
-	if err == nil {
+	made := system.Database{Name: as, ID: base.NewDatabaseID()}
+	return s.create(ctx, made, state.Settings(from.ID), func() (last base.Commit, err error) {
 		err = txn.WhileStoreAnswers(ctx, d, system.GivenStoreTimeout(ctx), func(ctx context.Context) (err error) {
-			made.Last, err = fill(ctx, d, made.ID, retention)
+			last, err = fill(ctx, d, made.ID, retention)
 			return err
 		})
 		err = cmp.Or(ctx.Err(), err) // an interruption is no reason to retry
-	}
-	if err == nil && at > began {
-		err = s.checkNotExpired(ctx, from.ID, source)
+		if err == nil && at > began {
+			err = s.checkNotExpired(ctx, from.ID, source)
+		}
+		return last, err
+	})
+}
+
+// create enters a copy in the system database, has write store it, and then gives it its name.
+func (s *Manager) create(ctx context.Context, as system.Database, settings system.Settings, write func() (base.Commit, error)) (Copy, error) {
+	made := Copy{Database: as}
+	unfinished := system.Tombstone{Database: made.Database, Dropped: s.now(), Stage: system.Unfinished}
+	settings.ReadOnly, settings.Replicas = false, 0 // a copy is made to be written, and has no readers yet
+	err := s.System.Apply(ctx, system.Change{
+		Bury: []system.Tombstone{unfinished}, Configure: map[base.DatabaseID]system.Settings{made.ID: settings},
+	})
+	if err == nil {
+		made.Last, err = write()
 	}
 	if err == nil {
 		err = s.finish(ctx, unfinished)
