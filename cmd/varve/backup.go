@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/objstore/stores"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// A backup that follows begins a round this often, or half as often while it finds nothing new.
+const roundEvery = 5 * time.Second
+
+// backupRun is one run of varve backup.
+type backupRun struct {
+	cmd        *cobra.Command
+	admin      anyNode
+	to, retain string
+	follow     bool
+	worked     atomic.Bool // some call has, so the command line is right
+}
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup DB --to STORE_URL [--follow]",
+		Short: "Copy a database and its history to another store",
+		Long: `Copy a database, with its history, to another store, or bring that copy up to date. The database's
+owner does the work, with its own credentials, and copies only what is new. If the command is
+interrupted, run it again.
+
+With --follow it keeps the backup seconds behind until it is stopped, and rides out failovers and
+outages. With --all in place of DB it backs up every database, and the accounts.
+
+A backup keeps history for as long as the database ever has, and for 14 days at least, unless
+--retain says otherwise. Neither a DROP nor a shorter retention of the database reaches it.`,
+		Example: `  varve backup shop --to s3://fernleaf-west/varve?region=us-west-2
+  varve backup --all --to s3://fernleaf-west/varve?region=us-west-2 --follow
+  varve check shop --store s3://fernleaf-west/varve?region=us-west-2`,
+	}
+	b, to := &backupRun{cmd: cmd}, requiredFlag(cmd, "to", storeUsage)
+	// Gain: the loss of the store costs about ten seconds of commits, and not all since the last run.
+	// Off because the command then never ends, and each round costs both stores some requests.
+	// Turn it on for a database whose recent commits matter, under a supervisor such as systemd.
+	// Journal: journal/backups.md.
+	cmd.Flags().BoolVar(&b.follow, "follow", false, "keep the backup up to date until stopped")
+	cmd.Flags().StringVar(&b.retain, "retain", "", "`duration` of the history that the backup keeps, such as 90d")
+	all := allFlag(cmd, "back up every database, and the accounts")
+	return adminCommand(cmd, func(admin adminOptions, args []string) (_ any, _ string, err error) {
+		if b.to, err = urlForNodes(*to); err != nil {
+			return nil, "", err
+		}
+		if b.admin, err = admin.meetNodes(cmd.Context()); err != nil {
+			return nil, "", err
+		}
+		if *all {
+			return b.everything(cmd.Context())
+		}
+		return b.one(cmd.Context(), args[0])
+	})
+}
+
+// allFlag lets --all take the place of a command's database.
+func allFlag(cmd *cobra.Command, usage string) *bool {
+	all := cmd.Flags().Bool("all", false, usage)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *all {
+			return cobra.ExactArgs(0)(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
+	}
+	return all
+}
+
+// urlForNodes refuses to send a secret, and resolves a directory here, since a node has another working directory.
+func urlForNodes(url string) (string, error) {
+	if dir, ok := strings.CutPrefix(url, "file://"); ok && dir != "" {
+		dir, err := filepath.Abs(dir)
+		return "file://" + dir, err
+	}
+	if err := stores.CheckShareable(url); err != nil {
+		return "", usageError("%w", err)
+	}
+	return url, nil
+}
+
+func (b *backupRun) call(ctx context.Context, subject, name string, args ...any) ([]map[string]string, error) {
+	rows, err := b.admin.insist(ctx, func(err error, failingFor time.Duration) bool {
+		again := isFailover(err, failingFor) ||
+			b.follow && !hasCode(err, sqlerr.UnknownDatabase) && (b.worked.Load() || classify(err).status != exitUsage && !hasCode(err, sqlerr.Unsupported))
+		if again {
+			b.cmd.PrintErrf("%s: trying again: %v\n", subject, classify(err))
+		}
+		return again
+	}, name, args...)
+	b.worked.CompareAndSwap(false, err == nil)
+	return rows, err
+}
+
+// rounds makes one round, or with --follow any number, and reports each.
+func (b *backupRun) rounds(ctx context.Context, round func() ([]map[string]string, error), report func(map[string]string)) error {
+	for last := ""; ; {
+		began := time.Now()
+		rows, err := round()
+		if err != nil {
+			return err
+		}
+		report(rows[0])
+		pause := roundEvery
+		if rows[0]["last_commit"] == last {
+			pause *= 2
+		}
+		last = rows[0]["last_commit"]
+		if !b.follow || clock.Sleep(ctx, pause-time.Since(began)) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (b *backupRun) round(ctx context.Context, subject, database string) ([]map[string]string, error) {
+	return b.call(ctx, subject, "backup", database, b.to, b.retain, map[bool]string{true: "follow"}[b.follow])
+}
+
+func (b *backupRun) one(ctx context.Context, database string) (any, string, error) {
+	var last atomic.Pointer[map[string]string]
+	defer showProgress(b.cmd, func(ctx context.Context) string {
+		if row := last.Load(); row != nil && lagOf(*row) < 3*roundEvery {
+			return ""
+		}
+		rows, _ := b.admin.call(ctx, "backup_progress", database, b.to)
+		return describeCopying(rows)
+	})()
+	err := b.rounds(ctx, func() ([]map[string]string, error) { return b.round(ctx, database, database) }, func(row map[string]string) {
+		if before := last.Swap(&row); b.follow && (before == nil || (*before)["last_commit"] != row["last_commit"]) {
+			b.cmd.PrintErrf("%s; %v behind\n", describeRound(row), lagOf(row).Round(100*time.Millisecond))
+		}
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	row := *last.Load()
+	return row, describeRound(row) + "\nthe backup holds " + row["periods"], nil
+}
+
+func lagOf(round map[string]string) time.Duration {
+	until, _ := time.Parse(time.RFC3339, round["until"])
+	return time.Since(until)
+}
+
+func bytesIn(row map[string]string, column string) int64 {
+	n, _ := strconv.ParseInt(row[column], 10, 64)
+	return n
+}
+
+func describeRound(row map[string]string) string {
+	return fmt.Sprintf("%s is backed up to commit %s; copied %s", row["name"], row["last_commit"], humanize.IBytes(uint64(bytesIn(row, "copied_bytes"))))
+}
+
+func describeCopying(progress []map[string]string) string {
+	if len(progress) == 0 {
+		return ""
+	}
+	done, total := bytesIn(progress[0], "done_bytes"), bytesIn(progress[0], "total_bytes")
+	if total == 0 {
+		return "copied " + humanize.IBytes(uint64(done))
+	}
+	return fmt.Sprintf("%s copied %s of about %s", progressBar(done, total), humanize.IBytes(uint64(done)), humanize.IBytes(uint64(max(done, total))))
+}

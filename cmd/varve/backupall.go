@@ -1,0 +1,111 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varvedb/varve/internal/base/clock"
+)
+
+// parallelDatabases bounds the connections of a command that works on every database. A round takes
+// about two seconds, so a thousand databases each have one every twenty.
+const parallelDatabases = 100
+
+// fleetBackup is the state of varve backup --all.
+type fleetBackup struct {
+	*backupRun
+	turns     *semaphore.Weighted
+	followers sync.WaitGroup
+	stops     map[string]context.CancelFunc // by ID
+
+	mu       sync.Mutex
+	rounds   map[string]map[string]string // the last of each database, by ID; nil before the first
+	failures []error
+	said     string
+}
+
+// everything records the accounts and the list of databases, and gives each database a goroutine.
+func (b *backupRun) everything(ctx context.Context) (any, string, error) {
+	f := &fleetBackup{backupRun: b, turns: semaphore.NewWeighted(parallelDatabases), stops: map[string]context.CancelFunc{}, rounds: map[string]map[string]string{}}
+	defer showProgress(b.cmd, f.describe)()
+	defer f.followers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for more := true; more; more = b.follow && clock.Sleep(ctx, 2*roundEvery) == nil {
+		databases, err := b.call(ctx, "the accounts", "backup_accounts", b.to)
+		if err != nil {
+			return nil, "", err
+		}
+		f.keepTo(ctx, databases)
+	}
+	f.followers.Wait()
+	if err := cmp.Or(ctx.Err(), errors.Join(f.failures...)); err != nil {
+		return nil, "", err
+	}
+	rounds := slices.SortedFunc(maps.Values(f.rounds), func(a, b map[string]string) int { return strings.Compare(a["name"], b["name"]) })
+	return append([]map[string]string{}, rounds...), fmt.Sprintf("%d databases and the accounts are backed up", len(rounds)), nil
+}
+
+// keepTo starts on the databases that are new, and stops following those that have been dropped.
+func (f *fleetBackup) keepTo(ctx context.Context, databases []map[string]string) {
+	dropped := maps.Clone(f.stops)
+	for _, d := range databases {
+		delete(dropped, d["id"])
+		if f.stops[d["id"]] == nil {
+			ctx, stop := context.WithCancel(ctx)
+			f.stops[d["id"]] = stop
+			f.followers.Go(func() { f.backUp(ctx, d["name"], d["id"]) })
+		}
+	}
+	for id, stop := range dropped {
+		stop()
+		delete(f.stops, id)
+	}
+}
+
+func (f *fleetBackup) backUp(ctx context.Context, name, id string) {
+	report := func(row map[string]string) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.rounds[id] = row
+	}
+	report(nil)
+	err := f.backupRun.rounds(ctx, func() ([]map[string]string, error) {
+		if err := f.turns.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer f.turns.Release(1)
+		return f.round(ctx, name, id)
+	}, report)
+	if err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.rounds, id)
+		f.failures = append(f.failures, fmt.Errorf("%s: %v", name, classify(err)))
+	}
+}
+
+func (f *fleetBackup) describe(context.Context) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	done := 0
+	for _, row := range f.rounds {
+		if row != nil {
+			done++
+		}
+	}
+	text := fmt.Sprintf("%d of %d databases have been backed up", done, len(f.rounds))
+	if text == f.said {
+		return ""
+	}
+	f.said = text
+	return text
+}
