@@ -155,6 +155,7 @@ seasons:
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/jobs -first $(FIRST) -seeds 2000
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/backups -run TestBackups -first $(FIRST) -seeds 200
 
 # Measurements in virtual time, at their smallest sizes. They print tables, and fail on an error or a broken invariant.
 surveys:

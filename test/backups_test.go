@@ -1,0 +1,231 @@
+package test
+
+import (
+	"bufio"
+	"database/sql"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/varvedb/varve/internal/lab/localcluster"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+)
+
+const photoTable = ".photo (title VARCHAR(20) PRIMARY KEY, image LONGBLOB)"
+
+// site is one node, with a store of its own.
+type site struct {
+	t   *testing.T
+	rig *localcluster.Rig
+	*localcluster.Node
+	root *sql.DB
+}
+
+func startSite(t *testing.T, flags ...string) site {
+	rig := clustertest.Start(t, "--latency", "1ms")
+	node := clustertest.StartNode(t, rig, "node", flags...)
+	return site{t, rig, node, clustertest.Connect(t, node.MySQL, "")}
+}
+
+// varve runs a command, and checks its exit status and that its output matches.
+func (s site) varve(status int, pattern string, args ...string) {
+	s.t.Helper()
+	cmd := s.rig.Command("admin", args...)
+	cmd.Env = append(cmd.Environ(), "VARVE_SERVER="+s.MySQL)
+	out, _ := cmd.CombinedOutput()
+	if cmd.ProcessState.ExitCode() != status || !regexp.MustCompile("(?s)"+pattern).Match(out) {
+		s.t.Fatalf("varve %v: %v, not status %d and %q:\n%s", args, cmd.ProcessState, status, pattern, out)
+	}
+}
+
+// follow starts a command that does not end, and returns once it has reported some progress.
+func (s site) follow(progress string, args []string) (stop func()) {
+	cmd := s.rig.Command("admin", append(args, "--server", s.MySQL)...)
+	stderr, err := cmd.StderrPipe()
+	must(s.t, err)
+	must(s.t, cmd.Start())
+	stop = sync.OnceFunc(func() {
+		cmd.Process.Kill()
+		cmd.Wait()
+	})
+	s.t.Cleanup(stop)
+	for lines := bufio.NewScanner(stderr); !strings.Contains(lines.Text(), progress); s.t.Log(lines.Text()) {
+		if !lines.Scan() {
+			s.t.Fatalf("varve %v has ended", args)
+		}
+	}
+	go io.Copy(io.Discard, stderr)
+	return stop
+}
+
+// commit returns the time of the last of some statements.
+func (s site) commit(statements ...string) (at string) {
+	s.t.Helper()
+	conn, err := s.root.Conn(s.t.Context())
+	must(s.t, err)
+	defer conn.Close()
+	for _, statement := range statements {
+		execute(s.t, conn, statement)
+	}
+	must(s.t, conn.QueryRowContext(s.t.Context(), "SELECT COALESCE(LAST_COMMIT_TIME(), '')").Scan(&at))
+	return at
+}
+
+// expectPhotos checks the titles in a table, and that each image is its title's.
+func expectPhotos(t *testing.T, db *sql.DB, table, want string) {
+	t.Helper()
+	var got string
+	err := db.QueryRow("SELECT GROUP_CONCAT(IF(image = REPEAT(title, 20000), title, 'wrong') ORDER BY title) FROM " + table).Scan(&got)
+	if got != want && (err == nil || !strings.HasPrefix(err.Error(), want)) {
+		t.Errorf("%s has %q, not %q: %v", table, got, want, err)
+	}
+}
+
+// runbook returns the commands of docs/backups.md under a heading, with a URL in place of the example's.
+func runbook(t *testing.T, heading, url string) (commands [][]string) {
+	page, err := os.ReadFile("../docs/backups.md")
+	must(t, err)
+	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, line := range regexp.MustCompile(`(?m)^ *varve (.*)$`).FindAllStringSubmatch(section, -1) {
+		commands = append(commands, strings.Fields(strings.ReplaceAll(line[1], "s3://fernleaf-west", url)))
+	}
+	return commands
+}
+
+func TestTheRunbookForALostRegion(t *testing.T) {
+	east, vault := startCluster(t), "file://"+t.TempDir()
+	steps := runbook(t, "When a region is lost", vault)
+	via := site{t, east.rig, east.members["node3"].Node, clustertest.Connect(t, east.members["node3"].mysql, "")}
+	via.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE ROLE seller, auditor", "GRANT SELECT ON shop.photo TO seller",
+		`CREATE USER clerk IDENTIFIED WITH caching_sha2_password BY 'it''s secret'`, "GRANT seller, auditor TO clerk", "SET DEFAULT ROLE seller TO clerk",
+		"SET GLOBAL wait_timeout = 4321", "SET GLOBAL time_zone = '+02:00'", "CALL varve.set_default_retention('30d')")
+	early := via.commit(addPhoto("shop", "fern"))
+	via.varve(0, "", "move", "shop", "--to", "node1")
+
+	// The backup outlasts the node that it was given, which is also the owner, and notices a new database.
+	stop := site{t: t, rig: east.rig, Node: east.members["node1"].Node}.follow("1 of 1 databases", steps[0])
+	east.members["node1"].Kill()
+	for _, statement := range []string{
+		"CREATE DATABASE IF NOT EXISTS studio", "CREATE TABLE IF NOT EXISTS studio" + photoTable, "GRANT SELECT ON studio.* TO auditor",
+		"REPLACE" + strings.TrimPrefix(addPhoto("shop", "moss"), "INSERT"), "REPLACE" + strings.TrimPrefix(addPhoto("studio", "lens"), "INSERT"),
+	} {
+		east.await(statement, func() bool {
+			_, err := via.root.Exec(statement)
+			return err == nil
+		})
+	}
+	for database, rows := range map[string]int{"shop": 2, "studio": 1} {
+		east.await("the backup of "+database+" has caught up", func() bool {
+			var report struct{ Rows int }
+			out, err := east.rig.Command("admin", "check", database, "--store", vault+"/backups", "--json").Output()
+			return err == nil && json.Unmarshal(out, &report) == nil && report.Rows == rows
+		})
+	}
+	stop()
+	east.rig.Kill()
+
+	west := startSite(t)
+	for _, step := range steps[1:] {
+		if slices.Contains(step, "--follow") {
+			west.follow("2 of 2 databases", step)
+		} else {
+			west.varve(0, "", step...)
+		}
+	}
+	expectPhotos(t, west.root, "studio.photo", "lens")
+	expectPhotos(t, west.root, fmt.Sprintf("shop.photo AS OF '%s'", early), "fern")
+	clerk, err := sql.Open("mysql", "clerk:it's secret@tcp("+west.MySQL+")/")
+	must(t, err)
+	defer clerk.Close()
+	expectPhotos(t, clerk, "shop.photo", "fern,moss")
+	expectPhotos(t, clerk, "studio.photo", "Error 1044")
+	var settings string
+	must(t, clerk.QueryRow("SELECT CONCAT(@@GLOBAL.wait_timeout, @@time_zone)").Scan(&settings))
+	if settings != "4321+02:00" {
+		t.Errorf("the global variables are %s", settings)
+	}
+	west.varve(0, "shop +live +720h", "history")
+	west.varve(0, "shop exists here.*studio exists here", "recover", "--all", "--from", vault+"/backups")
+	west.varve(2, "another cluster", "backup", "--all", "--to", vault+"/backups")
+}
+
+func TestABackupOutlivesItsDatabaseAndCanBeMoved(t *testing.T) {
+	t.Parallel()
+	source, dir := startSite(t), t.TempDir()
+	source.commit("CREATE DATABASE origin", "CREATE TABLE origin"+photoTable, addPhoto("origin", "fern"), "CALL varve.branch('origin', 'shop')",
+		"CALL varve.set_retention('shop', '20d')", "CALL varve.set_feed('shop', 'on')", "CREATE USER clerk", "GRANT SELECT ON shop.* TO clerk")
+	at := source.commit(addPhoto("shop", "moss"))
+	source.commit(addPhoto("shop", "reed"))
+	source.varve(0, "shop is backed up to commit", "backup", "shop", "--to", "file://"+dir+"/first")
+	source.commit("DROP DATABASE shop", "DROP DATABASE origin")
+	source.rig.Kill()
+	must(t, os.Rename(dir+"/first", dir+"/moved"))
+
+	target, url := startSite(t), "file://"+dir+"/moved"
+	target.varve(0, "3 rows.*holds .*no corruption", "check", "shop", "--store", url)
+	target.varve(2, "outside the periods", "recover", "shop", "--from", url, "--as", "none", "--to", "1us")
+	target.varve(2, "outside the periods", "recover", "shop", "--from", url, "--as", "none", "--to", "1h")
+	target.varve(2, `has none of "origin"`, "recover", "origin", "--from", url, "--as", "none")
+	target.varve(0, "every commit up to number.*GRANT SELECT ON `shop`", "recover", "shop", "--from", url, "--as", "whole")
+	target.varve(0, regexp.QuoteMeta(at), "recover", "shop", "--from", url, "--as", "before", "--to", at, "--read-only")
+	target.varve(1, "exists", "recover", "shop", "--from", url, "--as", "whole")
+
+	blobs, _ := filepath.Glob(dir + "/moved/backup/*/blob/*/*")
+	must(t, os.WriteFile(blobs[0], make([]byte, 1<<20), 0o666))
+	target.varve(1, filepath.Base(blobs[0]), "check", "shop", "--store", url)
+
+	must(t, os.RemoveAll(dir+"/moved"))
+	target.Kill()
+	target.Node = clustertest.StartNode(t, target.rig, "cold")
+	target.root = clustertest.Connect(t, target.MySQL, "")
+	expectPhotos(t, target.root, "whole.photo", "fern,moss,reed")
+	expectPhotos(t, target.root, "`before`.photo", "fern,moss")
+	target.varve(0, "whole +live +480h", "history")
+	target.varve(0, "0 B +0 objects\nno corruption", "check", "whole", "--store", target.rig.StoreURL)
+}
+
+func TestRecoveryFromAReplicatedBucketSaysWhatWasLost(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	source := startSite(t, "--store", "file://"+dir)
+	source.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE USER clerk", addPhoto("shop", "fern"), addPhoto("shop", "moss"), addPhoto("shop", "reed"))
+	source.Kill()
+	must(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if data, _ := os.ReadFile(path); strings.Contains(path, "/blob/") && strings.Contains(string(data), "mossmoss") {
+			return os.Remove(path)
+		}
+		return err
+	}))
+	target := startSite(t)
+	target.varve(0, `is lost, since it needs \S+/blob/.*accounts are ready`, "recover", "--all", "--from", "file://"+dir)
+	expectPhotos(t, target.root, "shop.photo", "fern")
+	target.commit("DROP USER clerk")
+}
+
+func TestWhoMayNameAStoreAndWhichOnes(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := startSite(t, "--backup-stores", "file://"+dir+"/allowed")
+	s.commit("CREATE DATABASE shop", "CREATE USER tenant", "GRANT ALL ON shop.* TO tenant")
+	s.varve(4, "SUPER", "backup", "shop", "--to", "file://"+dir+"/allowed", "--user", "tenant")
+	s.varve(2, "--backup-stores", "backup", "shop", "--to", "file://"+dir+"/allowed-not")
+	s.varve(0, "backed up", "backup", "shop", "--to", "file://"+dir+"/allowed/shop")
+	for _, url := range []string{"file://" + dir + "/allowed/../hunter2", "s3://key:hunter2@bucket/", "s3://bucket/?endpoint=http://key:hunter2@" + s.HTTP} {
+		if _, err := s.root.Exec("CALL varve.recover('shop', ?, 'copy')", url); err == nil || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%s gave %v", url, err)
+		}
+	}
+	s.Stop()
+	if log, _ := os.ReadFile(s.Log); strings.Contains(string(log), "hunter2") || !strings.Contains(string(log), "/allowed/shop") {
+		t.Errorf("the log has a secret, or lacks the store that was used:\n%s", log)
+	}
+}
