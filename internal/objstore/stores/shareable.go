@@ -14,7 +14,7 @@ import (
 func CheckShareable(rawURL string) error {
 	if dir, ok := strings.CutPrefix(rawURL, "file://"); ok {
 		if !path.IsAbs(dir) || path.Clean(dir) != strings.TrimSuffix(dir, "/") {
-			return errors.New("store URL: want an absolute directory, without . or ..")
+			return errors.New("store URL: want the absolute and shortest path of a directory")
 		}
 		return nil
 	}

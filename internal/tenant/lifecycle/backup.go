@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"reflect"
@@ -34,8 +35,15 @@ func (s *Manager) Backup(ctx context.Context, r BackupRequest) (backup.Result, e
 	if err != nil {
 		return backup.Result{}, err
 	}
+	update := func(d *db.DB) (backup.Result, error) {
+		result, err := store.Update(ctx, unexpired{d, s, r.Database}, request)
+		if base.IsCorruption(err) { // a round's hold ends with its owner, and the next may then delete what it was to copy
+			err = cmp.Or(d.Confirm(ctx, 0), err)
+		}
+		return result, err
+	}
 	if opened := s.Host.Opened(source.ID); opened != nil && r.Following { // which must not count as use, or it would never be idle
-		return store.Update(ctx, unexpired{opened.DB(), s, r.Database}, request)
+		return update(opened.DB())
 	} else if m := s.backupOfClosed(ctx, store, source.ID, request); m != nil {
 		return backup.Result{Manifest: m}, nil
 	}
@@ -43,7 +51,7 @@ func (s *Manager) Backup(ctx context.Context, r BackupRequest) (backup.Result, e
 	if err != nil {
 		return backup.Result{}, err
 	}
-	return store.Update(ctx, unexpired{d, s, r.Database}, request)
+	return update(d)
 }
 
 func (s *Manager) describeBackup(ctx context.Context, r BackupRequest) (source system.Database, request backup.Request, _ error) {

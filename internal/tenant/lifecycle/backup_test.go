@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
@@ -112,5 +113,19 @@ func TestNothingComesToDependOnADatabaseThatIsBeingRecovered(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		_, err = r.Branch(r.ctx, "copy", "branch")
 		r.must(err)
+	})
+}
+
+func TestARoundThatOutlastsItsOwnerReportsNoCorruption(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		d := r.create("shop")
+		r.touch("shop")
+		r.must(d.Checkpoint(r.ctx))
+		m := d.Manifest()
+		r.must(r.Env.Store.Delete(r.ctx, []string{m.Pack(m.Checkpoint.Data.Page.Pack)})) // as the next owner may
+		time.AfterFunc(10*time.Second, d.Abort)
+		if _, err := r.Backup(r.ctx, lifecycle.BackupRequest{Database: "shop"}); !errors.Is(err, base.ErrClosed) {
+			r.t.Errorf("the round gave %v", err)
+		}
 	})
 }
