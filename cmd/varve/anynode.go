@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -19,7 +20,9 @@ const failoverPatience = time.Minute
 // anyNode is for a command that must outlast the node that it was given.
 type anyNode struct {
 	adminOptions
-	servers []string // that one first
+	servers []string            // that one first
+	lost    *atomic.Int64       // how many times it has moved on to the next
+	turns   *semaphore.Weighted // held for a call, but not between its tries
 }
 
 // meetNodes asks for the other nodes' addresses. It trusts them only if the cluster knows
@@ -31,21 +34,34 @@ func (o adminOptions) meetNodes(ctx context.Context) (anyNode, error) {
 		servers = append(servers, node["mysql"])
 	}
 	if i := slices.Index(servers, o.server); i >= 0 {
-		return anyNode{o, slices.Concat(servers[i:], servers[:i])}, err
+		servers = slices.Concat(servers[i:], servers[:i])
+	} else {
+		servers = []string{o.server}
 	}
-	return anyNode{o, []string{o.server}}, err
+	return anyNode{o, servers, new(atomic.Int64), semaphore.NewWeighted(parallelDatabases)}, err
+}
+
+// call goes to the node that last answered. If that does not, the next call goes to another.
+func (n anyNode) call(ctx context.Context, name string, args ...any) ([]map[string]string, error) {
+	if err := n.turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer n.turns.Release(1)
+	lost := n.lost.Load()
+	n.server = n.servers[int(lost)%len(n.servers)]
+	rows, err := n.adminOptions.call(ctx, name, args...)
+	if err != nil && isFailover(err, 0) {
+		n.lost.CompareAndSwap(lost, lost+1)
+	}
+	return rows, err
 }
 
 // insist repeats a call that does no harm twice, for as long as mayPass says that it may work later.
 func (n anyNode) insist(ctx context.Context, mayPass func(err error, failingFor time.Duration) bool, name string, args ...any) ([]map[string]string, error) {
 	var failingSince time.Time
-	for try := 0; ; try++ {
-		n.server = n.servers[try%len(n.servers)]
+	for {
 		began := time.Now()
 		rows, err := n.call(ctx, name, args...)
-		if errors.Is(err, syscall.ECONNREFUSED) && try < len(n.servers)-1 {
-			continue // a node that is down is no reason to pause
-		}
 		if failingSince.IsZero() || time.Since(began) > failoverPatience { // it had been at work
 			failingSince = time.Now()
 		}

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/varvedb/varve/internal/base/clock"
 )
 
@@ -22,7 +20,6 @@ const parallelDatabases = 100
 // fleetBackup is the state of varve backup --all.
 type fleetBackup struct {
 	*backupRun
-	turns     *semaphore.Weighted
 	followers sync.WaitGroup
 	stops     map[string]context.CancelFunc // by ID
 
@@ -34,7 +31,7 @@ type fleetBackup struct {
 
 // everything records the accounts and the list of databases, and gives each database a goroutine.
 func (b *backupRun) everything(ctx context.Context) (any, string, error) {
-	f := &fleetBackup{backupRun: b, turns: semaphore.NewWeighted(parallelDatabases), stops: map[string]context.CancelFunc{}, rounds: map[string]map[string]string{}}
+	f := &fleetBackup{backupRun: b, stops: map[string]context.CancelFunc{}, rounds: map[string]map[string]string{}}
 	defer showProgress(b.cmd, f.describe)()
 	defer f.followers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -78,13 +75,7 @@ func (f *fleetBackup) backUp(ctx context.Context, name, id string) {
 		f.rounds[id] = row
 	}
 	report(nil)
-	err := f.backupRun.rounds(ctx, func() ([]map[string]string, error) {
-		if err := f.turns.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer f.turns.Release(1)
-		return f.round(ctx, name, id)
-	}, report)
+	err := f.backupRun.rounds(ctx, func() ([]map[string]string, error) { return f.round(ctx, name, id) }, report)
 	if err != nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
