@@ -9,3 +9,6 @@ func (d *DB) WhileChoosing(ctx context.Context, work func() error) error {
 
 // StandbyBytes returns how much log the node's standbys hold.
 func (e *Env) StandbyBytes() int64 { return e.standbyBytes.Load() }
+
+// QueuedBytes returns how much log waits to be applied.
+func (s *Standby) QueuedBytes() int64 { return s.queuedBytes.Load() }

@@ -12,8 +12,8 @@ import (
 
 // This is the standby's end of the stream in stream.go.
 
-// maxUpdates may wait to be applied. Any more are dropped, and the standby asks for the log again.
-const maxUpdates = 256
+// So many updates, with so much log, may wait to be applied. Any more are dropped, and the standby asks for the log again.
+const maxUpdates, maxQueuedBytes = 256, 8 << 20
 
 // errBehind means that a standby lacks some log that its owner has sent.
 var errBehind = errors.New("the standby has missed a part of the stream")
@@ -31,12 +31,9 @@ func (s *Standby) Listen(ctx context.Context, link Link) error {
 				return err
 			}
 			s.Advise(u.Position)
-			if !u.Streams {
-				continue
-			}
-			select {
-			case s.updates <- u:
-			default:
+			if u.Streams && len(s.updates) < maxUpdates && s.queuedBytes.Load() < maxQueuedBytes {
+				s.queuedBytes.Add(int64(len(u.Log)))
+				s.updates <- u
 			}
 		}
 	})
@@ -65,6 +62,7 @@ func (r *Replica) askOver(ctx context.Context, link Link) error {
 
 // take applies an update, and then lets the reads that it answers go ahead.
 func (s *Standby) take(ctx context.Context, u *update) {
+	s.queuedBytes.Add(-int64(len(u.Log)))
 	if u.NewManifest != nil {
 		s.newest = HandoverState{Manifest: u.NewManifest}.after(s.newest)
 	}

@@ -286,6 +286,25 @@ func TestStuckReplicaSlowsNoCommitAndCatchesUp(t *testing.T) {
 	})
 }
 
+func TestStandbyThatIsCutOffFromTheStoreQueuesLittleLog(t *testing.T) {
+	inWorld(t, func(w *world) {
+		d, s := w.open("a", db.Options{}), w.follow(w.env("replica"), db.Options{})
+		w.connect(d, s, nil)
+		w.store.SetOutage("replica", simstore.BlackHole)
+		w.commit(d, set("spilled", noise(2<<20)))
+		for i := range 150 {
+			w.commit(d, set(fmt.Sprint(i), noise(100<<10)))
+			if queued := s.QueuedBytes(); queued > 9<<20 {
+				t.Fatalf("%d bytes are queued", queued)
+			}
+		}
+		w.store.SetOutage("replica", simstore.NoOutage)
+		w.commit(d, set("k", "last"))
+		time.Sleep(time.Minute)
+		w.wantOnReplica(s.Replica(), "k", "last")
+	})
+}
+
 func TestReplicaWithNoRoomPassesReadsOnUntilACheckpoint(t *testing.T) {
 	inWorld(t, func(w *world) {
 		d, env := w.open("a", db.Options{}), w.env("replica")

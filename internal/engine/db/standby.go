@@ -42,6 +42,8 @@ type Standby struct {
 	updates chan *update    // from the owner: see listen.go
 	reader  *Replica
 
+	queuedBytes atomic.Int64 // of the log in updates
+
 	// These belong to followLoop while it runs.
 	replayer *replayer
 	newest   *manifest.Manifest
