@@ -61,12 +61,10 @@ type round struct {
 // It expires if the node needs its memory.
 func (r *Replica) Snapshot(ctx context.Context) (*Snapshot, error) {
 	for joined := r.join(); joined != nil; joined = r.join() { // again only if a checkpoint has just replaced its version
-		select {
-		case <-joined.done:
-		case <-ctx.Done():
+		<-joined.done // within askPatience. A select on ctx too took 3% of a lookup's processor time.
+		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
-		}
-		if joined.version == nil {
+		} else if joined.version == nil {
 			break
 		} else if joined.version.tryRef() {
 			r.stats.reads.Add(1)
