@@ -20,6 +20,9 @@ func (r *readSet) checkCurrent(w *window) error {
 	for _, span := range spans {
 		reads = append(reads, shownRead{span: span, anyWrite: true})
 	}
+	for _, e := range r.schema.entries {
+		reads = append(reads, shownRead{span: e.span, anyWrite: true})
+	}
 	for i := range r.points {
 		reads = append(reads, r.points[i].read())
 	}

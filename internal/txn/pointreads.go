@@ -10,7 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-// Short transactions read the same few keys over and over: the schema in each statement, and a row to show it,
+// Short transactions read the same few keys over and over: a row to show it,
 // to find it and to change it. So the first keys of a read set are in a flat list, with their values. The snapshot
 // moves only while all that was read stays true, so within an attempt the answer is fixed.
 //
@@ -127,6 +127,7 @@ func (t *Txn) spanOf(key []byte) kv.Span {
 // transaction finds it in the processor's cache. Nothing outside the transaction ever points into it.
 type workspace struct {
 	points [maxPointReads]pointRead
+	schema [maxSchemaReads]*schemaEntry
 	shown  [8]shownRead
 }
 
@@ -134,7 +135,7 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func (t *Txn) takeWorkspace() {
 	t.workspace = workspaces.Get().(*workspace)
-	t.reads.points, t.shown.reads = t.workspace.points[:0], t.workspace.shown[:0]
+	t.reads.points, t.reads.schema.entries, t.shown.reads = t.workspace.points[:0], t.workspace.schema[:0], t.workspace.shown[:0]
 }
 
 // returnWorkspace follows forget. A trim may still be about to validate the read set.
@@ -143,7 +144,7 @@ func (t *Txn) returnWorkspace() {
 		return
 	}
 	t.reads.mu.Lock()
-	t.reads.points = nil
+	t.reads.points, t.reads.schema.entries = nil, nil
 	t.reads.mu.Unlock()
 	clear(t.workspace.shown[:])
 	workspaces.Put(t.workspace)

@@ -128,6 +128,14 @@ func (t *Txn) recordPoint(span kv.Span, ignored Parts) (*pointRead, error) {
 }
 
 func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value, error) {
+	if err := t.start(ctx); err != nil {
+		return nil, t.report(err)
+	}
+	if access.Mode == Plain {
+		if e := t.getOfSchema(key); e != nil {
+			return e.value, nil
+		}
+	}
 	// Read before locking, so that a cold page is not waited for with the lock held.
 	value, err := t.fetch(ctx, key)
 	if err != nil {
@@ -218,8 +226,8 @@ func (t *Txn) fetch(ctx context.Context, key []byte) (value kv.Value, err error)
 	if err := t.start(ctx); err != nil {
 		return nil, t.report(err)
 	}
-	if value, ok := t.schemaCacheOf(key).get(key); ok {
-		return value, nil
+	if e := t.schemaCacheOf(key).get(key); e != nil {
+		return e.value, nil
 	}
 	if value, ok := t.snap.GetCached(key); ok {
 		t.schemaCacheOf(key).put(key, value)

@@ -19,7 +19,8 @@ type readSet struct {
 
 	mu      sync.Mutex
 	points  []pointRead
-	spans   spanSet  // all that is not in points
+	schema  schemaReads
+	spans   spanSet  // all the rest
 	at      base.Seq // the snapshot that reads come from
 	checked base.Seq
 	stale   bool    // a commit after at touched the spans, so at can never move
@@ -54,6 +55,9 @@ func (r *readSet) validateLocked(recent *recentCommits, upTo base.Seq) bool {
 	}
 	// The window is loaded under mu, so it cannot have been trimmed past checked.
 	if r.blame, r.stale = recent.touched(&r.spans, r.checked, upTo); r.stale {
+		return false
+	}
+	if r.blame, r.stale = r.schema.changed(recent, r.checked, upTo); r.stale {
 		return false
 	}
 	for i := range r.points {
@@ -103,6 +107,8 @@ func (r *readSet) fail(blame kv.Span) {
 func (r *readSet) overlaps(span kv.Span) bool {
 	if _, ok := r.spans.overlapping(span); ok {
 		return true
+	} else if r.schema.from != nil && r.schema.from.span.Overlaps(span) && slices.ContainsFunc(r.schema.entries, func(e *schemaEntry) bool { return span.Contains(e.span.Start) }) {
+		return true
 	} else if span.IsPoint() {
 		return r.point(span.Start) != nil
 	}
@@ -135,6 +141,9 @@ func (r *readSet) outline(n int) []kv.Span {
 	for i := range r.points {
 		r.spans.add(r.points[i].span)
 	}
+	for _, e := range r.schema.entries {
+		r.spans.add(e.span)
+	}
 	return r.spans.outline(n)
 }
 
@@ -142,6 +151,7 @@ func (r *readSet) reset() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.points)
-	r.points = r.points[:0]
+	clear(r.schema.entries)
+	r.points, r.schema = r.points[:0], schemaReads{entries: r.schema.entries[:0]}
 	r.spans, r.at, r.checked, r.stale, r.blame = spanSet{}, 0, 0, false, kv.Span{}
 }

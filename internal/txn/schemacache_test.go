@@ -52,3 +52,25 @@ func TestTheSchemaCacheFollowsTheSnapshot(t *testing.T) {
 	close(done)
 	readers.Wait()
 }
+
+func TestAReadFromTheSchemaCacheConflictsOnlyWithAChangeOfItsKey(t *testing.T) {
+	ctx, m := t.Context(), NewManager(dbtest.Open(t))
+	defer m.Close()
+	m.CacheSchema(kv.Prefix([]byte("q")))
+	for changed, want := range map[string]error{"q1": ErrConflict, "q2": nil, "p": nil} {
+		tx := m.Begin(Options{})
+		tx.Peek(ctx, []byte("q1")) // which caches it
+		tx.Get(ctx, []byte("q1"), Access{})
+		tx.Put(ctx, []byte("o"), value("mine"))
+		if len(tx.reads.points) > 0 {
+			t.Error("the read took the place of a row")
+		}
+		if _, err := m.Run(ctx, Options{}, func(other *Txn) error { return other.Put(ctx, []byte(changed), value("new")) }); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := tx.Commit(ctx); err != want {
+			t.Errorf("after a change of %s: got %v, want %v", changed, err, want)
+		}
+		tx.Abort()
+	}
+}

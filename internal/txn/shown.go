@@ -174,6 +174,9 @@ func (r *readSet) lastChange(recent *recentCommits, after, upTo base.Seq) base.S
 			return touched
 		})
 	}
+	for _, e := range r.schema.entries {
+		last = max(last, recent.lastChange(shownRead{span: e.span, anyWrite: true}, max(after, last), upTo))
+	}
 	for i := range r.points {
 		last = max(last, recent.lastChange(shownRead{span: r.points[i].span, anyWrite: true}, max(after, last), upTo))
 	}

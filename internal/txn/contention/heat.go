@@ -97,6 +97,11 @@ func (h *heat) grace() time.Duration {
 	return min(max(4*time.Duration(h.thinkTime.Load()), minGrace), maxGrace)
 }
 
+// Uncontested reports whether a plain read of a key that is seldom written can do without Escalated, AnticipateWrite and LeadersValue.
+func (s *Scheduler) Uncontested(span kv.Span) bool {
+	return s.restarts == 0 && !s.HasFollowed() && !s.locks.Obstructed(span, lock.Shared)
+}
+
 // AnticipateWrite comes before a plain read of one key. It queues for the key if
 // that is hot, and briefly if another is about to change it. It reports whether
 // the key was in demand, in which case the reader had better move to the newest snapshot.
