@@ -24,6 +24,9 @@ const (
 	calmAfter = 500 * time.Millisecond
 	// maxRound is short, or a round would begin so many transactions that their later statements filled Go's queues.
 	maxRound = 3 * slice
+	// Rounds are usually far shorter, so that the transactions which are open fit in a processor's cache. One dispatcher
+	// begins them all, so they are longer on many processors. See journal/point-statements.md.
+	minRound, minRoundEach = 200 * time.Microsecond, 40 * time.Microsecond
 )
 
 // Dispatch shares the processors until ctx ends.
@@ -67,7 +70,7 @@ func (s *Shares) awaitIdle(m Machine) time.Duration {
 
 func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
 	reviewed, worked := s.now(), m.Worked()
-	workedBefore := worked
+	workedBefore, processors := worked, m.Processors()
 	s.beginQueue()
 	defer s.giveUpQueue()
 	calm := time.NewTicker(calmAfter)
@@ -82,14 +85,20 @@ func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
 				return
 			}
 		case <-s.arrived:
-			// If other work, such as a checkpoint, keeps every processor for long, rounds are few, and so must be longer.
-			s.beginRound(min(max(s.awaitIdle(m)/2, slice), maxRound))
+			s.beginRound(roundAfter(s.awaitIdle(m), processors))
 			if now := s.now(); now-reviewed >= reviewEvery {
-				s.review(now, m.Worked()-workedBefore, m.Processors()*int((now-reviewed)/refusalEvery))
+				processors = m.Processors()
+				s.review(now, m.Worked()-workedBefore, processors*int((now-reviewed)/refusalEvery))
 				reviewed = now
 			}
 		}
 	}
+}
+
+// roundAfter returns the length of a round. If other work, such as a checkpoint, keeps every processor for long, rounds are few, and
+// so must be longer. Reading and answering statements takes several times as long as their turns, and must not count as such work.
+func roundAfter(gap time.Duration, processors int) time.Duration {
+	return min(max((gap-maxRound)/8, minRound, minRoundEach*time.Duration(processors)), maxRound)
 }
 
 func (s *Shares) beginQueue() {

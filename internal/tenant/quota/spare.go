@@ -41,7 +41,7 @@ func (s *Spare) Await(ctx context.Context) {
 // earn waits for an idle processor, and lets several go by if statements are queueing. A long wait earns several turns.
 func (s *Spare) earn() (turns int) {
 	var waited time.Duration
-	for range spareShare {
+	for idles := 0; idles < spareShare || waited < spareShare*slice; idles++ {
 		waited += s.shares.awaitIdle(s.machine)
 		if s.shares.Stats().Waiting == 0 {
 			break
