@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -20,7 +21,7 @@ const statusInReadOnlyTransaction = 0x2000
 type client struct {
 	packets
 	server *Server
-	socket *socket
+	socket socket
 
 	// These are settled by the login.
 	id               uint32
@@ -71,10 +72,26 @@ func (c *client) answer(err error) {
 	if _, coded := errors.AsType[*mysql.SQLError](err); coded || err != nil && c.failed == nil {
 		c.sendError(err)
 	}
+	if err == nil {
+		c.economize()
+	}
 	c.flush()
+	c.socket.outbox = nil
 	c.answering.Store(false)
 	if c.statements.longBytes == 0 {
 		c.release()
+	}
+}
+
+// economize comes before a reply leaves, and spares the kernel some work.
+func (c *client) economize() {
+	const ackDelay = 40 * time.Millisecond // Linux's least
+	s := c.session.Load()
+	if began, _ := s.RunningSince(); time.Since(began) > ackDelay {
+		c.socket.control(delayAcks)
+	}
+	if len(c.out) <= maxPostedBytes && c.in.Buffered() == 0 && s.Backlogged() {
+		c.socket.outbox = &c.server.outbox
 	}
 }
 
@@ -90,6 +107,7 @@ func (c *client) hangUp() {
 		s.Close()
 	}
 	c.release()
+	c.socket.awaitDelivery()
 	c.socket.Close()
 	c.server.clients.Delete(c)
 	c.server.connected.Add(-1)

@@ -64,6 +64,7 @@ var commands = [256]command{
 func (c *client) runCommand() error {
 	c.sequence = 0
 	size, err := c.readHeader()
+	c.socket.awaitDelivery()
 	if err != nil {
 		return err
 	} else if size == 0 {

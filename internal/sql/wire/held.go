@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"slices"
 
@@ -24,14 +25,24 @@ type heldOutput struct {
 }
 
 // statementFollows reports whether the next command runs a statement, and can be read without a wait.
-func (p *packets) statementFollows() bool {
-	if p.in.Buffered() <= headerBytes {
+func (c *client) statementFollows() bool {
+	if !c.hasRead(headerBytes + 1) {
 		return false
 	}
-	next, _ := p.in.Peek(headerBytes + 1)
+	next, _ := c.in.Peek(headerBytes + 1)
 	size := int(binary.LittleEndian.Uint32(next)) // too large unless its sequence number is zero
 	code := next[headerBytes]
-	return size > 0 && headerBytes+size <= p.in.Buffered() && (code == mysql.ComQuery || code == mysql.ComStmtExecute)
+	return size > 0 && (code == mysql.ComQuery || code == mysql.ComStmtExecute) && c.hasRead(headerBytes+size)
+}
+
+// hasRead reports whether so many bytes have been read from the socket, and not yet used. TLS hands over one record at a time.
+func (c *client) hasRead(size int) bool {
+	if _, encrypted := c.conn.(*tls.Conn); encrypted {
+		c.socket.shut = true
+		c.in.Peek(size)
+		c.socket.shut = false
+	}
+	return size <= c.in.Buffered()
 }
 
 // wantsReply reports whether some input has even a part of a command other than

@@ -190,7 +190,7 @@ func (r readAhead) Read(p []byte) (int, error) { return r.all.Read(p) }
 
 func (c *client) startTLS() {
 	early, _ := c.in.Peek(c.in.Buffered())
-	c.conn = tls.Server(readAhead{c.socket, io.MultiReader(bytes.NewReader(bytes.Clone(early)), c.socket)}, c.server.cfg.TLS)
+	c.conn = tls.Server(readAhead{&c.socket, io.MultiReader(bytes.NewReader(bytes.Clone(early)), &c.socket)}, c.server.cfg.TLS)
 	c.in.Reset(c.conn)
 }
 
@@ -206,7 +206,7 @@ func (c *client) awaitAnswer() ([]byte, error) {
 		return nil, c.fail(sqlerr.PacketTooLarge.New("A packet of a login may have at most %d bytes", loginBytes))
 	}
 	var answer bytes.Buffer
-	_, err = io.CopyN(&answer, c.in, int64(size))
+	_, err = io.CopyN(&answer, &c.in, int64(size))
 	return answer.Bytes(), c.fail(err)
 }
 

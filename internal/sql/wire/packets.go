@@ -53,7 +53,7 @@ type packets struct {
 	conn     net.Conn // the socket, or TLS over it
 	closed   context.Context
 	payer    payer // nil until the client has logged in
-	in       *bufio.Reader
+	in       bufio.Reader
 	out      []byte  // whole packets that have yet to be written, and the one that is being built
 	lent     *[]byte // what out came from, or nil
 	sequence byte    // of the next packet
@@ -67,7 +67,7 @@ type packets struct {
 }
 
 func newPackets(conn net.Conn, closed context.Context, budget *quota.Packets) packets {
-	return packets{conn: conn, closed: closed, in: bufio.NewReaderSize(conn, inputBytes), reservation: budget.NewReservation()}
+	return packets{conn: conn, closed: closed, in: *bufio.NewReaderSize(conn, inputBytes), reservation: budget.NewReservation()}
 }
 
 // fail returns err. Unless that is nil, nothing more will be read.
@@ -129,7 +129,7 @@ func (p *packets) readBody(size int) ([]byte, error) {
 		return body, err
 	}
 	body := make([]byte, size)
-	_, err := io.ReadFull(p.in, body)
+	_, err := io.ReadFull(&p.in, body)
 	return body, err
 }
 

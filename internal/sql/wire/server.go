@@ -15,6 +15,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/varvedb/varve/internal/sql/account"
@@ -60,6 +61,7 @@ type Server struct {
 	places *quota.Places
 	lobby  quota.Lobby // has the others
 
+	outbox    outbox
 	clients   sync.Map // the set of *client
 	connected atomic.Int64
 	sockets   sync.WaitGroup
@@ -106,11 +108,15 @@ func (s *Server) accept() {
 
 func (s *Server) admit(conn net.Conn) *client {
 	conn.SetDeadline(time.Now().Add(loginLimit))
-	sock := &socket{Conn: conn, allowance: loginBytes, accepted: time.Now()}
+	c := &client{server: s, socket: socket{Conn: conn, allowance: loginBytes, accepted: time.Now()}}
+	sock := &c.socket
+	if conn, ok := conn.(syscall.Conn); ok {
+		sock.raw, _ = conn.SyscallConn()
+	}
 	sock.closed, sock.close = context.WithCancel(context.Background())
 	sock.leaveLobby = s.lobby.Enter(sock)
 	s.lobby.SpareFiles(quota.FilesInUse(conn), quota.FileLimit())
-	c := &client{packets: newPackets(sock, sock.closed, s.budget), server: s, socket: sock}
+	c.packets = newPackets(sock, sock.closed, s.budget)
 	c.reply.stream = c.streamBatch
 	s.clients.Store(c, nil)
 	s.connected.Add(1)
@@ -131,7 +137,7 @@ func (s *Server) Drain(ctx context.Context) {
 	s.stopping.Store(true)
 	s.listener.Close()
 	s.eachClient(func(c *client) {
-		for c.answering.Load() && ctx.Err() == nil {
+		for (c.answering.Load() || !c.socket.delivered()) && ctx.Err() == nil {
 			time.Sleep(quietLimit / 25)
 		}
 	})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -13,18 +15,26 @@ type socket struct {
 	net.Conn
 	allowance  int // bytes that it may still send before it has logged in
 	trusted    bool
+	shut       bool // for now, reads fail without asking the kernel
 	accepted   time.Time
 	leaveLobby func()
 
 	reads, writes calls
 	readsAtWrite  uint64 // reads.count at the last write
 
+	raw     syscall.RawConn // nil if it has no descriptor
+	attempt attempt
+	outbox  *outbox    // if it is not nil, the next write may go there
+	posted  sync.Mutex // held for as long as a reply is in the outbox
+
 	closed context.Context
 	close  context.CancelFunc
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if s.trusted {
+	if s.shut {
+		return 0, os.ErrDeadlineExceeded // the one error that TLS recovers from
+	} else if s.trusted {
 		s.reads.count.Add(1)
 		defer s.reads.count.Add(1)
 		return s.Conn.Read(p)
@@ -37,10 +47,40 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Write goes piece by piece, so that a slow link can be told from a client that has stopped reading.
-func (s *socket) Write(p []byte) (written int, err error) {
-	const pieceBytes = 1 << 20
+func (s *socket) Write(p []byte) (int, error) {
 	s.readsAtWrite = s.reads.count.Load()
+	if s.outbox != nil && s.raw != nil {
+		s.outbox.post(s, p)
+		return len(p), nil
+	}
+	s.awaitDelivery()
+	return s.writeAll(p)
+}
+
+// attempt is the state of writeSome.
+type attempt struct {
+	data    []byte
+	written int
+	call    func(fd uintptr) // its write, which is bound once
+}
+
+func (a *attempt) write(fd uintptr) { a.written, _ = syscall.Write(int(fd), a.data) }
+
+// writeSome writes what the kernel takes at once. It leaves any error for writeAll to meet again.
+func (s *socket) writeSome(p []byte) int {
+	a := &s.attempt
+	if a.call == nil {
+		a.call = a.write
+	}
+	a.data, a.written = p, 0
+	s.raw.Control(a.call)
+	a.data = nil
+	return max(a.written, 0)
+}
+
+// writeAll goes piece by piece, so that a slow link can be told from a client that has stopped reading.
+func (s *socket) writeAll(p []byte) (written int, err error) {
+	const pieceBytes = 1 << 20
 	for written < len(p) && err == nil {
 		var n int
 		s.writes.count.Add(1)
@@ -75,10 +115,8 @@ func (s *socket) closeRead() {
 
 // control calls use with the socket's descriptor, if it has one.
 func (s *socket) control(use func(fd uintptr)) {
-	if conn, ok := s.Conn.(syscall.Conn); ok {
-		if raw, err := conn.SyscallConn(); err == nil {
-			raw.Control(use)
-		}
+	if s.raw != nil {
+		s.raw.Control(use)
 	}
 }
 

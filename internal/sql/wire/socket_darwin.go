@@ -11,3 +11,5 @@ func pollHangUp(fd uintptr) bool {
 func sendQueueBytes(fd uintptr) (int, error) {
 	return unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE)
 }
+
+func delayAcks(uintptr) {}

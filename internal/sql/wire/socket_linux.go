@@ -9,3 +9,6 @@ func pollHangUp(fd uintptr) bool {
 }
 
 func sendQueueBytes(fd uintptr) (int, error) { return unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }
+
+// delayAcks undoes what a slow reply does to a socket: Linux then acknowledges the next command in a packet of its own.
+func delayAcks(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }
