@@ -27,18 +27,20 @@ const (
 // statementTime returns the time of day for a statement that is starting, which is its NOW().
 func (p *Process) statementTime() time.Time {
 	checked := p.store.Clock()
-	switch fresh := checked.FreshFor(); {
+	now, fresh := checked.WallAndFreshFor()
+	switch {
 	case fresh < -syncOverdue && p.store.Silence() < syncLimit:
 		ctx, cancel := context.WithTimeout(context.Background(), syncLimit)
 		defer cancel()
 		_ = p.store.SyncClock(ctx, 0) // if it fails, the old estimate will do for all but a commit
+		return checked.Wall()
 	case fresh <= syncAhead:
 		select {
 		case p.clockWanted <- struct{}{}:
 		default:
 		}
 	}
-	return checked.Wall()
+	return now
 }
 
 func (p *Process) startClockWatch() {
