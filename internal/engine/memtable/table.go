@@ -180,6 +180,7 @@ func (t *Table) Changes() (kv.Batch, []base.BlobRef) {
 		invariants.Must("memtable", t.list.check())
 	}
 	b := kv.Batch{Clears: t.clearsUpTo(math.MaxUint64)}
+	b.Writes = slices.Grow(b.Writes, t.list.index.used)
 	for it := (&iterator{table: t, seq: math.MaxUint64, dir: kv.Ascending}); it.Next(); {
 		b.Writes = append(b.Writes, kv.Write{Key: it.Key(), Value: it.Value()})
 	}
