@@ -3,11 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base/clock"
 )
@@ -82,23 +82,28 @@ func (r *recoveryRun) begin(ctx context.Context, database, as string) (map[strin
 	return rows[0], nil
 }
 
-// await has a recovered database opened, which starts the copying, and waits for that to end if it is to.
-func (r *recoveryRun) await(ctx context.Context, recovered map[string]string) error {
+// await has some recovered databases opened, which starts their copying, and waits for that to end if it is to.
+func (r *recoveryRun) await(ctx context.Context, recovered ...map[string]string) error {
 	var progress atomic.Value
 	progress.Store("")
-	defer showProgress(r.cmd, func(context.Context) string {
-		return fmt.Sprintf("%s is serving; %s", recovered["name"], progress.Load())
-	})()
-	for {
-		rows, err := r.admin.insist(ctx, isFailover, "recovery_progress", cmp.Or(recovered["id"], recovered["name"]))
-		if len(rows) == 0 || !r.wait {
-			return err
-		}
-		progress.Store(describeCopying(rows))
-		if err := clock.Sleep(ctx, progressEvery/4); err != nil {
-			return err
-		}
+	defer showProgress(r.cmd, func(context.Context) string { return progress.Load().(string) })()
+	var group errgroup.Group
+	group.SetLimit(parallelDatabases)
+	for _, d := range recovered {
+		group.Go(func() error {
+			for {
+				rows, err := r.admin.insist(ctx, isFailover, "recovery_progress", cmp.Or(d["id"], d["name"]))
+				if len(rows) == 0 || !r.wait {
+					return err
+				}
+				progress.Store(d["name"] + " is serving; " + describeCopying(rows))
+				if err := clock.Sleep(ctx, progressEvery/4); err != nil {
+					return err
+				}
+			}
+		})
 	}
+	return group.Wait()
 }
 
 func (r *recoveryRun) describeNeed() string {

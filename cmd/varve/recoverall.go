@@ -39,9 +39,7 @@ func (r *recoveryRun) everything(ctx context.Context) (any, string, error) {
 	for _, name := range roster.Taken {
 		lines = append(lines, name+" exists here with another password, and was given no grants")
 	}
-	for _, row := range recovered {
-		failures = append(failures, r.await(ctx, row))
-	}
+	failures = append(failures, r.await(ctx, recovered...))
 	text, err := strings.Join(slices.DeleteFunc(lines, func(line string) bool { return line == "" }), "\n"), errors.Join(failures...)
 	if err != nil {
 		r.cmd.PrintErrln(text)
