@@ -22,7 +22,7 @@ const (
 var ErrStopped = errors.New("this end has stopped reading")
 
 // Stream carries frames, as a Conn does, over a connection that it shares. Only
-// Close, HangUp, Closed, EndHeard, AfterClose and StopReading may be called while it is in use.
+// Close, HangUp, Closed, EndHeard, AfterClose, Context, Relayed and StopReading may be called while it is in use.
 type Stream struct {
 	Peer ID
 	framer
@@ -92,6 +92,12 @@ func (s *Stream) EndHeard() bool {
 
 // AfterClose calls f, in a goroutine of its own, once the stream is Closed.
 func (s *Stream) AfterClose(f func()) (stop func() bool) { return context.AfterFunc(s.life, f) }
+
+// Context ends once the stream is Closed.
+func (s *Stream) Context() context.Context { return s.life }
+
+// Relayed reports whether the stream goes through a third node.
+func (s *Stream) Relayed() bool { return s.muxConn.conn.via != "" }
 
 // StopReading makes the current Receive fail, and every later one. Send still works.
 func (s *Stream) StopReading() {

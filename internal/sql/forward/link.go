@@ -44,12 +44,6 @@ type Identity struct {
 // linkID tells a link from all others, even those of the same connection. It is random.
 type linkID string
 
-// interruption names a statement by its place on its link.
-type interruption struct {
-	Connection uint32
-	Request    uint64 `json:"Order"`
-}
-
 // Link is a session's connection to its remote session on another node.
 type Link struct {
 	peers      *rpc.Network
@@ -57,6 +51,7 @@ type Link struct {
 	id         linkID
 	connection uint32
 	requests   uint64
+	watch      *watch // of the last request
 }
 
 // Dial starts a session on another node.
@@ -101,11 +96,11 @@ type Client struct {
 // and of those only rpc.ErrNotSent means that the statement has not been run.
 func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply, error) {
 	l.requests++
-	answered, which := make(chan struct{}), interruption{l.connection, l.requests}
-	defer close(answered)
-	interrupt := func() { l.interrupt(which, answered) }
-	defer context.AfterFunc(ctx, interrupt)()
-	defer l.peers.Awaiting(l.conn, interrupt)()
+	number, watch := l.requests, l.watchFor(ctx)
+	defer watch.running.Store(0)
+	if l.conn.Relayed() {
+		defer l.peers.Awaiting(l.conn, func() { watch.interrupt(number) })()
+	}
 	if err := l.conn.Send(frame(l.conn.Frame()).request(request)); err != nil {
 		return Reply{}, fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
 	}
@@ -137,17 +132,6 @@ func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply,
 	}
 }
 
-func (l *Link) interrupt(which interruption, answered <-chan struct{}) {
-	for {
-		l.interruptOnce(which)
-		select {
-		case <-answered:
-			return
-		case <-time.After(interruptEvery):
-		}
-	}
-}
-
 // Abandon follows a Run that has failed. The other node may not know that the link has ended, and still be running the
 // statement, or have yet to receive it. Abandon returns once that node has answered, or has had time to give the link up,
 // or ctx has ended. It reports whether the remote session is known to have been killed, or to have ended.
@@ -167,19 +151,6 @@ func (l *Link) abandonOnce(ctx context.Context) (ended bool, err error) {
 	found, err := abandon.Call(ctx, l.peers, l.Peer(), l.id)
 	// A link that the other node does not have may still be on its way there, unless an earlier request has been answered.
 	return err == nil && (found || l.requests > 1), err
-}
-
-func (l *Link) interruptOnce(which interruption) {
-	ctx, cancel := context.WithTimeout(context.Background(), interruptLimit)
-	defer cancel()
-	interrupt.Call(ctx, l.peers, l.Peer(), which)
-}
-
-// NextInterrupt returns a function, for any goroutine, that interrupts the statement of the next Run and no other.
-// It returns once the other node has done so, or has failed to answer.
-func (l *Link) NextInterrupt() func() {
-	which := interruption{l.connection, l.requests + 1}
-	return func() { l.interruptOnce(which) }
 }
 
 // sendFile reads the client's file to its end, as the MySQL protocol requires, whatever happens.
