@@ -128,7 +128,7 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 	}
 	defer in.session.FinishStatement()
 	if request.Op == Run {
-		request.Statement, err = in.session.Decode(encoded)
+		request.Statement, err = in.decode(encoded)
 	}
 	if errors.Is(err, workmem.ErrExhausted) {
 		return in.decline(err, 0)

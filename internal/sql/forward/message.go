@@ -291,16 +291,44 @@ func (f frame) result(result *sqltypes.Result) frame {
 }
 
 func (r reader) result() sqltypes.Result {
-	field := func() *querypb.Field {
-		return &querypb.Field{
-			Name: r.text(), OrgName: r.text(), Table: r.text(), OrgTable: r.text(), Database: r.text(), Type: querypb.Type(r.Uvarint()),
-			ColumnLength: uint32(r.Uvarint()), Charset: uint32(r.Uvarint()), Decimals: uint32(r.Uvarint()), Flags: uint32(r.Uvarint()),
-		}
-	}
 	return sqltypes.Result{
 		RowsAffected: r.Uvarint(), InsertID: r.Uvarint(), Info: r.text(),
-		Fields: readList(r, field), Rows: readList(r, r.values),
+		Fields: r.columns(), Rows: readList(r, r.values),
 	}
+}
+
+func (r reader) column() *querypb.Field {
+	return &querypb.Field{
+		Name: r.text(), OrgName: r.text(), Table: r.text(), OrgTable: r.text(), Database: r.text(), Type: querypb.Type(r.Uvarint()),
+		ColumnLength: uint32(r.Uvarint()), Charset: uint32(r.Uvarint()), Decimals: uint32(r.Uvarint()), Flags: uint32(r.Uvarint()),
+	}
+}
+
+// columns returns a list that other sessions may share, as they do a plan's.
+func (r reader) columns() []*querypb.Field {
+	const texts, numbers, fieldBytes = 5, 5, 256 // of each column
+	ahead := *r.Reader
+	count := ahead.Count()
+	for range count {
+		for range texts {
+			ahead.Bytes()
+		}
+		for range numbers {
+			ahead.Uvarint()
+		}
+	}
+	if count == 0 || ahead.Err() != nil {
+		*r.Reader = ahead
+		return nil
+	}
+	encoded := r.Take(r.Len() - ahead.Len())
+	columns, ok := knownColumns.get(encoded)
+	if !ok {
+		again := reader{codec.NewReader(encoded)}
+		columns = readList(again, again.column)
+		knownColumns.put(encoded, columns, int64(len(encoded)+count*fieldBytes))
+	}
+	return columns
 }
 
 func (f frame) request(o *Request) frame {

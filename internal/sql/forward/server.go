@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
@@ -30,6 +31,8 @@ type Server struct {
 	links   sync.Map // the same, by Identity.Link
 	places  *quota.Places
 
+	statements decoded[*parse.Statement]
+
 	draining  atomic.Bool  // requests are refused, except for KILL
 	answering atomic.Int64 // requests that are running, or whose replies are being sent
 
@@ -49,6 +52,7 @@ type Limits struct {
 // Serve gives each link from another node a session.
 func Serve(peers *rpc.Network, limits Limits, start func(*Inbound) Session) *Server {
 	s := &Server{peers: peers, start: start, limits: limits, places: quota.NewPlaces(limits.Sessions), budget: quota.NewPackets(limits.RequestBytes)}
+	s.statements = newDecoded[*parse.Statement]()
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.overdue, s.giveUp = context.WithCancel(context.Background())
 	peers.HandleAdmittedStreams(service, s.admit, s.serve)

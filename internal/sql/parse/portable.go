@@ -99,8 +99,9 @@ func (s *Statement) Append(dst []byte) []byte {
 
 // EncodedBytes returns how much Append appends.
 func (s *Statement) EncodedBytes() int {
+	var room [128]byte // so that nothing is allocated
 	textless := Statement{database: s.database, collation: s.collation}
-	return len(textless.Append(nil)) + len(s.Text)
+	return len(textless.Append(room[:0])) + len(s.Text)
 }
 
 // Decode is the inverse of Append.
@@ -122,6 +123,9 @@ func DecodeWithin(data []byte, afford func(bytes int64) error) (*Statement, erro
 func (c *Cache) Decode(data []byte, afford func(bytes int64) error) (*Statement, error) {
 	return decode(data, afford, func(text string, from origin) (*Statement, error) {
 		cacheable := from&prepared != 0
+		if s := usualBoundaries[text]; s != nil && !cacheable {
+			return s, nil
+		}
 		if cacheable && len(text) <= maxCachedBytes {
 			if s, _ := c.known.Get(cacheKey{text, from.options()}); s != nil {
 				return s, nil
