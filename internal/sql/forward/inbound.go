@@ -32,7 +32,7 @@ const (
 type Session interface {
 	// Decode is parse.Decode, within the node's memory.
 	Decode(statement []byte) (*parse.Statement, error)
-	// Handle runs a request, and may send rows ahead of its reply.
+	// Handle runs a request, which it must not keep, and may send rows ahead of its reply.
 	Handle(request *Request, stream func(*sqltypes.Result) error) Reply
 	// FinishStatement gives back the memory of a request and its reply.
 	FinishStatement()
@@ -55,6 +55,10 @@ type Inbound struct {
 	requests    atomic.Uint64
 	interrupted atomic.Uint64 // the last request that was interrupted, which may not have arrived
 	file        *file         // the last that the running statement asked for
+
+	// These are here so that they are not allocated for each statement.
+	request Request
+	stream  func(*sqltypes.Result) error // sendRows
 
 	reservation *quota.Reservation
 	waiting     atomic.Pointer[requestWait]
@@ -122,7 +126,10 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 		return err
 	}
 	r := reader{codec.NewReader(data)}
-	request, encoded := r.request()
+	var encoded []byte
+	request := &in.request
+	*request, encoded = r.request()
+	defer func() { *request = Request{} }() // an idle session keeps no arguments
 	if err := r.Finish(); err != nil {
 		return err
 	}
@@ -135,7 +142,7 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
-	return in.answer(&request)
+	return in.answer(request)
 }
 
 func (in *Inbound) answer(request *Request) error {
@@ -180,7 +187,7 @@ func (in *Inbound) interrupt(request uint64) {
 // Overtaken reports whether the running request has been interrupted, perhaps before its session could be.
 func (in *Inbound) Overtaken() bool { return in.interrupted.Load() == in.requests.Load() }
 
-func (in *Inbound) stream(rows *sqltypes.Result) error {
+func (in *Inbound) sendRows(rows *sqltypes.Result) error {
 	return in.conn.Send(append(frame(in.conn.Frame()), rowsTag).result(rows))
 }
 

@@ -101,6 +101,7 @@ func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
 		}
 	}()
 	in := &Inbound{server: s, conn: conn, reservation: s.budget.NewReservation()}
+	in.stream = in.sendRows
 	if conn.ReceiveJSON(&in.Identity) != nil {
 		in.sayGoodbye()
 		return
