@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net/netip"
 	"os"
 	"regexp"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/nameserver"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/server"
 )
@@ -27,6 +29,7 @@ var zoneName = regexp.MustCompile(`^[\w.-]{0,63}$`)
 type clusterOptions struct {
 	server.ClusterConfig
 	etcdCA, etcdCert, etcdKey string
+	dnsDomain                 string
 	allowWeakSecret           bool
 }
 
@@ -46,6 +49,14 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	// Turn it on, on every node, when the cluster spans zones or racks.
 	// Journal: journal/placement-by-capacity.md.
 	flags.StringVar(&o.Zone, "zone", "", "`name` of this node's zone or rack; standbys go in another, and room is kept for the loss of one")
+	// Gain: with this flag and the next two, clients reach their database's owner, where a commit takes about
+	// two thirds of the CPU of a forwarded one.
+	// Off because it needs a domain that the clients' resolver sends here, and an address of the balancer for each node.
+	// Turn it on when forwarding takes much of a cluster's CPU.
+	// Journal: journal/cost-of-forwarding.md.
+	flags.StringVar(&o.DNS.Listen, "dns-listen", "", "`address` at which to answer DNS for DATABASE.DOMAIN, with the owner's --dns-address")
+	flags.StringVar(&o.dnsDomain, "dns-domain", "", "that `domain`, such as db.example.com")
+	flags.TextVar(&o.DNS.Address, "dns-address", netip.Addr{}, "`IP` for this node's databases in DNS: one at which the balancer prefers this node")
 	flags.Int64Var(&o.LinkMbits, "link-speed", server.DefaultLinkMbits, "`Mbit/s` of this node's network, for placing databases")
 	flags.DurationVar(&o.FailureTimeout, "patience", cluster.DefaultFailureTimeout, "how long a node, or the store, may be silent before a failover")
 	// Gain: a cluster that has a weak secret can be upgraded without stopping every node. Not measured.
@@ -68,6 +79,9 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err error) {
 	cfg = o.ClusterConfig
 	cfg.Secret, cfg.Etcd.Password = os.Getenv(clusterSecretVariable), os.Getenv(etcdPasswordVariable)
+	if cfg.DNS.Domain, err = o.loadDomain(); err != nil {
+		return cfg, err
+	}
 	switch weakness := rpc.CheckSecret(cfg.Secret); {
 	case len(cfg.Etcd.Endpoints) == 0:
 		return cfg, nil
@@ -99,6 +113,21 @@ func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err err
 		cfg.Etcd.TLS.GetClientCertificate = pair.forClient
 	}
 	return cfg, nil
+}
+
+func (o clusterOptions) loadDomain() (domain nameserver.Domain, err error) {
+	switch {
+	case o.DNS == server.DNSConfig{} && o.dnsDomain == "":
+	case len(o.Etcd.Endpoints) == 0:
+		return "", usageError("--dns-listen, --dns-domain and --dns-address need --etcd")
+	case !o.DNS.Address.IsValid() || o.DNS.Address.IsUnspecified():
+		return "", usageError("--dns-address must be an IP address that clients can connect to")
+	case o.DNS.Listen != "":
+		if domain, err = nameserver.ParseDomain(o.dnsDomain); err != nil {
+			return "", usageError("--dns-domain: %w", err)
+		}
+	}
+	return domain, nil
 }
 
 func newMoveCommand() *cobra.Command {

@@ -37,6 +37,7 @@ type ClusterConfig struct {
 	// Zone names the nodes that may fail together with this one, and LinkMbits is the speed of its network.
 	Zone      string
 	LinkMbits int64
+	DNS       DNSConfig
 	// CrashReporter is suspension.Config.Reporter.
 	CrashReporter []string
 	// CrashOn is for fault tests: see suspension.Config.
@@ -78,6 +79,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	self := placement.Node{ID: rpc.ID(string(p.reader()) + "@" + address), Name: cmp.Or(cfg.Name, address), MySQL: advertise(p.MySQLAddr), CacheBytes: p.cacheBytes}
 	self.Store, self.StoreAddress = p.storeID, objstore.AddressHash(p.cfg.Bucket)
 	self.Zone, self.Capacity = cfg.Zone, p.capacity(nodeCfg.Env.MemtableBytes)
+	self.DNSAddress = cfg.DNS.Address
 	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID), self.StoreAddress)
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
 		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout, Effort: p.effort,
@@ -87,6 +89,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 		p.node, p.host, p.system = p.cluster.Node, p.cluster, p.cluster.System
 		p.onClose(p.cluster.Close)
 		p.startSuspension()
+		err = p.serveNames()
 	}
 	return err
 }

@@ -5,6 +5,7 @@
 package placement
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -26,6 +27,8 @@ type Node struct {
 	Stranded     bool   `json:"stranded,omitempty"` // it cannot reach the owner of the system database
 
 	Zone string `json:"zone,omitempty"`
+	// DNSAddress is where the names of its databases lead, if it has one.
+	DNSAddress netip.Addr `json:"dnsAddress,omitzero"`
 	// Capacity leaves out the cache. A node of release 0.2.0 states none.
 	Capacity Amounts `json:"capacity,omitzero"`
 	// Lag is how long its machine has lately kept it from running, and Slow is its Pulse's verdict on that.
