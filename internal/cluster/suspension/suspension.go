@@ -84,7 +84,7 @@ type Config struct {
 // Monitor is one node's part. A nil Monitor is that of a node in no cluster, and holds nobody off.
 type Monitor struct {
 	cfg      Config
-	trackers sync.Map // the set of *Tracker
+	trackers sync.Map // the set of *Tracker that have lately had a statement
 	usual    usualWork
 	labels   labelCache
 	verdict  atomic.Pointer[verdict] // stored under mu

@@ -17,6 +17,10 @@ import (
 // Witnesses hear of a suspect only if the node passes its memory limit while it runs.
 const minTicks = 3
 
+// sampledTicks is how long a session is still sampled after its last statement. A sample misses the processor's
+// caches, and most sessions are idle, or only forward their statements.
+const sampledTicks = 20
+
 // Tracker follows the statements of one session. A nil Tracker does nothing.
 type Tracker struct {
 	monitor   *Monitor
@@ -33,6 +37,7 @@ type Tracker struct {
 	ticks    int             // of work
 	untried  bool            // it is suspect for the second reason above
 	reported bool            // it is among the monitor's suspects
+	sampled  int             // for how many more idle ticks it is among the monitor's trackers
 }
 
 // sighting is a suspect that is running on this node.
@@ -47,9 +52,7 @@ func (m *Monitor) NewTracker(account string, interrupt func(*Hold)) *Tracker {
 	if m == nil {
 		return nil
 	}
-	t := &Tracker{monitor: m, account: account, interrupt: interrupt}
-	m.trackers.Store(t, nil)
-	return t
+	return &Tracker{monitor: m, account: account, interrupt: interrupt}
 }
 
 // CountMemory says how to find, from any goroutine and without blocking, the bytes that the session is known to hold. Call it before Begin.
@@ -88,6 +91,10 @@ func (t *Tracker) Begin(shape string) *Hold {
 	if t.depth > 1 {
 		return nil
 	}
+	if t.sampled == 0 {
+		t.monitor.trackers.Store(t, nil)
+	}
+	t.sampled = sampledTicks
 	if t.labels == nil || shape != t.shape {
 		t.labels = t.monitor.labels.of(t.account, shape)
 	}
@@ -163,6 +170,8 @@ func (t *Tracker) sample(v *verdict) {
 	if t.depth > 0 {
 		t.reportLocked(t.tickLocked())
 		hold = v.holdOn(t.account, t.shape)
+	} else if t.sampled = max(t.sampled-1, 0); t.sampled == 0 {
+		t.monitor.trackers.Delete(t)
 	}
 	t.mu.Unlock()
 	if hold != nil {

@@ -49,6 +49,25 @@ func TestOnlyUnusualWorkIsSuspect(t *testing.T) {
 	}
 }
 
+func TestASessionIsSampledWhileItWorksAndNotWhileItIdles(t *testing.T) {
+	b := newBench(&verdict{})
+	sampledAfter := func(ticks int) bool {
+		b.suspectAfter(ticks)
+		_, sampled := b.trackers.Load(b.Tracker)
+		return sampled
+	}
+	for range 2 {
+		if sampledAfter(sampledTicks) {
+			t.Error("an idle session is sampled")
+		}
+		b.Begin("select f(?)")
+		if !sampledAfter(0) || !sampledAfter(3*sampledTicks) {
+			t.Error("a running statement is not sampled")
+		}
+		b.End(true)
+	}
+}
+
 func TestAfterADeathAnUntriedStatementIsSuspectFromItsStart(t *testing.T) {
 	b := newBench(&verdict{waryUntil: time.Now().Add(time.Hour)})
 	b.Begin("select f(?)")
