@@ -9,7 +9,7 @@ export GOFLAGS += -gcflags=all=-dwarf=false
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools|Feed.*|MovingIn.*)$$
 LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTheStore|AnAccountThatKeepsEndingNodesIsHeldOff|Smoke|Seasons)$$
 
-.PHONY: long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional race-leases race-others surveys
+.PHONY: long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional verify-replicas race-leases race-others surveys
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck known-bugs slow
 
 build:
@@ -99,6 +99,9 @@ verify: build
 
 verify-pipelined: build
 	bin/varve verify --duration 40s --pipelined
+
+verify-replicas: build
+	bin/varve verify --duration 40s --replicas 2
 
 verify-provisional: build
 	bin/varve verify --duration $(DURATION) --provisional-reads

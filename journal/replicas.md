@@ -1,0 +1,74 @@
+# Replicas
+
+## The problem
+
+One node served all of a database's reads, so a report or a download took processors and link from its sales. A standby already had the log in memory, a second late, and answered nothing.
+A replica that is merely late would break the promise that every read sees all acknowledged commits.
+
+## How a read knows that it is current
+
+| design | a read costs | a commit costs | why not |
+|---|---|---|---|
+| Read what is there, as MySQL does. | nothing | nothing | Stale. |
+| The client carries its last commit. | a wait, sometimes | nothing | It misses what other clients were told, and stock tools carry nothing. |
+| Replicas hold leases, and a commit waits for them. | nothing | the slowest replica | A paused replica would stop the sales. |
+| The replica compares dates with its clock. | the clocks' error | nothing | Safety would rest on the time of day, which here it never does. |
+| **Ask the owner for a read index**, as in Raft. | a shared round trip | nothing | Chosen. |
+
+Only the last was built. `db/stream.go` is the owner's end, and `db/replica.go` the reader's.
+
+- **One ordered stream** carries the manifests, the durable log and the answers. An answer follows all that it needs, so a replica that has applied the message can read.
+  With no questions there is a message every 100 ms. The commit path has no new line: the stream reads the list that the archiver reads.
+- **Every standby uses it.** Reading slots from the store remains for when the stream is down. The first form was a second service, chosen by the peer's version.
+  The test that limits such gates refused it, and optional fields beside the old position turned out shorter.
+- **Questions overlap.** The owner answers when the index is visible, which may take a write to the store. With one question at a time, a read could wait for two. So the next goes when the last is answered, or after 2 ms.
+- **Table locks are in the owner's memory.** Copying them would make `LOCK TABLES` wait for replicas. Instead the owner gives no index if a `WRITE` lock was held at any time
+  between the question and the answer. Looking only at the answer would show a holder's half-done work, if it had just finished.
+- **Whatever a replica cannot do is one error**, the one that says that a database has moved. Sessions already knew when such a statement may run again elsewhere. So lag, a lost link, a corrupt page and an expired snapshot needed no retry logic.
+
+## Checkpoints
+
+The simplest index names the owner's latest checkpoint. But the owner wrote those pages, and the replica has none: every reader would wait for several trips to the store after each checkpoint,
+and for a replay of the log since. So the index names only the last checkpoint that *ingested* pages. Otherwise a replica lingers on its old tree, loads the new pages for the keys that it has cached,
+replays one group between updates, and then switches. On virtual time no read of a cached row then takes 5 ms. With the bug `replica-does-not-linger` planted, one waits for the store.
+
+Each second a standby lists the checkpoints that it has readers of, and the owner holds those against the collector. The holds end with the link, and are in no manifest, so a dead replica pins nothing.
+A reader whose page is collected between two owners fails. It cannot be given other bytes, since no name is used twice.
+
+An owner's long reader outlasts its memtable by replaying the log into scratch packs. A replica writes nothing, so its oldest readers go to the owner when memory is short.
+Having the owner write those packs for it would mend that.
+
+## Measurements
+
+`scripts/bench-replicas` runs these, and checks that each lookup shows every sale that had been acknowledged.
+
+**The lead was too short.** On the owner, a commit that is due but not durable holds up only the readers of its rows. On a replica it holds up all.
+These are with one replica, 1,500 sales and 1,000 lookups a second, on four cores of a loaded machine. The last two ran side by side for 40 s, and the first for 8 s.
+
+| lookups on | segments that the lead covers | lookups' p99, ms | sales' p50 | sales' p99 |
+|---|---|---|---|---|
+| the owner | 92% | 1.3 | 152 | 169 |
+| a replica | 92% | 20.8 | 157 | 186 |
+| a replica | **97%** | 10.1 | 166 | 183 |
+
+So the lead covers 97% while replicas are being read. With no lead, as under 50 reads a second or beside a row that is bound by the store, each read of a busy database waits for one write to the store.
+The cure would be to send the keys of the commits in between, and let a lookup that misses them go ahead. That was not built: a replica would then read before it has its index,
+and a transaction that later met one of those keys might find that the commit never came.
+
+**Processor time.** In one pair of saturated runs a lookup took 22 µs on the owner, and 28 µs on a replica and its owner together. In a profile, the owner used 7% of a core for 67,000 lookups a second.
+On the replica, a `select` for the answer took 3.5%, giving up the statement's turn 1.2%, the stream 1.7%, and choosing the replica 1.3%. The `select` is now a plain receive, whose gain was not timed by itself.
+A replica has no cache of the schema's keys. All its reads of pages were 3.2%, so that was left.
+
+## Evidence
+
+- `model/replicas` holds in 3.7 million states, and breaks without any one of seven rules. Its first two counterexamples were mistakes in the model.
+- In `TestReplicas`, standbys listen to any process that believes itself the owner, and the oracle judges their reads as any other. 2,500 seeds passed. The simulation of long jobs verifies a replica beside index builds and the collector.
+- The eight planted bugs whose names begin with `replica-` are all caught.
+- With two replicas, `varve verify` kept every promise through 30 faults and 65,000 commits, and `promisecheck` through 27 faults and 68,000.
+  The second proves less: it often has a table locked, and in one sample 72% of its reads were passed to the owner. A rolling upgrade from 0.2.0 held too.
+
+## Wrong guesses
+
+- **That open sessions would follow a change to their account.** A test showed that they did not. Two explanations were wrong: that news of it came late, and that the edit was lost.
+  A node that only forwards a session's statements never refreshes its accounts. Refreshing them would make forwarding depend on the system database, so the default is promised only to new sessions.
+- **That the owner's lead would do for a replica.** See above.
