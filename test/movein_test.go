@@ -411,8 +411,9 @@ func (m *moving) copyThenStop() inbound.Position {
 
 func TestMovingInFindsDifferences(t *testing.T) {
 	t.Parallel()
-	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
+	m := newMoving(t, startOldMySQL(t), startLoneNode(t), "shop")
 	m.inSession("CREATE TABLE t (id INT PRIMARY KEY, v TEXT); CREATE TABLE keyless (n INT); INSERT INTO t VALUES (1, 'a'), (2, 'b'); INSERT INTO keyless VALUES (1)")
+	m.inSession("CREATE TABLE spelled (d DOUBLE, doc JSON); INSERT INTO spelled VALUES (-0e0, '[1e15, -2.5e15, 9.5e15, 1e150]')") // which are equal all the same
 	m.copyThenStop()
 	unlogged := func(statements string) { m.inSession("SET sql_log_bin = 0;" + statements) }
 	unlogged("UPDATE t SET v = 'B' WHERE id = 2; INSERT INTO keyless VALUES (1), (1)")

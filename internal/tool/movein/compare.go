@@ -1,13 +1,16 @@
 package movein
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"database/sql/driver"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -204,16 +207,30 @@ func (s server) addDigests(ctx context.Context, t table, q *comparedQuery, sign 
 	t.database = s.database
 	err = t.eachRow(ctx, conn, t.columns, q.condition, func(row []driver.Value) error {
 		image, rows = image[:0], rows+1
-		for _, v := range row {
-			if v == float32(0) || v == float64(0) { // Varve gives a zero no sign
-				v = 0.0
-			}
-			image = inbound.AppendValue(image, v)
+		for i, v := range row {
+			image = inbound.AppendValue(image, t.columns[i].asVarveSpells(v))
 		}
 		q.differing[keyOf(&t, row)] += uint64(sign) * xxh3.Hash(image)
 		return nil
 	})
 	return rows, err
+}
+
+var sixteenDigits = regexp.MustCompile(`\d(\.\d+)?e15\b`)
+
+// asVarveSpells undoes the two ways in which the servers spell equal numbers differently: see docs/mysql-differences.md.
+func (c *column) asVarveSpells(v driver.Value) driver.Value {
+	text, isText := v.([]byte)
+	switch {
+	case !isText && (v == float32(0) || v == float64(0)):
+		return 0.0
+	case c.dataType == "json" && bytes.Contains(text, []byte("e15")):
+		return sixteenDigits.ReplaceAllFunc(text, func(number []byte) []byte {
+			f, _ := strconv.ParseFloat(string(number), 64)
+			return strconv.AppendFloat(nil, f, 'f', 1, 64)
+		})
+	}
+	return v
 }
 
 // differences describes those of the schemata, or the suspects that have differed at least so often.

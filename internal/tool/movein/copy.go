@@ -91,7 +91,7 @@ func (m *Move) emptyTables(ctx context.Context, objects []object, tables map[str
 func (m *Move) copyTables(ctx context.Context, s *snapshot, left map[string]*table) error {
 	var copies []*tableCopy
 	var estimate int64
-	senders := semaphore.NewWeighted(int64(m.Connections))
+	senders := semaphore.NewWeighted(int64(m.Connections * chunkBytes))
 	for _, t := range slices.SortedFunc(maps.Values(left), func(a, b *table) int { return cmp.Compare(b.rows*b.rowBytes, a.rows*a.rowBytes) }) {
 		copies, estimate = append(copies, &tableCopy{Move: m, table: t, senders: senders}), estimate+t.rows
 	}
@@ -184,7 +184,7 @@ func (c *tableCopy) readRange(ctx context.Context, conn *sql.Conn, condition str
 	var bytes int
 	err := c.eachRow(ctx, conn, c.columns, condition, func(row []driver.Value) (err error) {
 		rows, bytes = rows+1, bytes+appendImage(&images, row)
-		if bytes >= chunkBytes || bytes >= commitBytes && !c.inBulk {
+		if bytes >= c.stepBytes() {
 			err = c.send(images, rows)
 			images, rows, bytes = make([]byte, 0, min(len(images), chunkBytes)*9/8), 0, 0
 		}
@@ -196,10 +196,17 @@ func (c *tableCopy) readRange(ctx context.Context, conn *sql.Conn, condition str
 	return c.send(images, rows)
 }
 
+func (c *tableCopy) stepBytes() int {
+	if c.inBulk {
+		return chunkBytes
+	}
+	return commitBytes
+}
+
 // send has rows sent in the background.
 func (c *tableCopy) send(images []byte, rows int64) error {
 	with := forRows
-	if err := c.senders.Acquire(c.ctx, 1); err != nil {
+	if err := c.senders.Acquire(c.ctx, int64(c.stepBytes())); err != nil {
 		return err
 	} else if c.inBulk {
 		with.chunk = c.chunks.Add(1)
@@ -209,7 +216,7 @@ func (c *tableCopy) send(images []byte, rows int64) error {
 	step := &inbound.Step{Verb: inbound.Apply, Changes: []inbound.Change{{Table: c.name, Flags: inbound.HasNew | inbound.NoCascades, Columns: len(c.columns), Images: images}}}
 	c.group.Go(func() error {
 		const mostTries, pause = 100, 20 * time.Millisecond
-		defer c.senders.Release(1)
+		defer c.senders.Release(int64(c.stepBytes()))
 		for tries := 1; ; tries++ {
 			err := c.target.run(c.ctx, step, with)
 			noRoom := importer.CodeOf(err) == outOfWorkMemory || err != nil && strings.Contains(err.Error(), job.ErrChunksMissing.Error())
