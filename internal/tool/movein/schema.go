@@ -56,6 +56,15 @@ func (m *Move) inParallel(ctx context.Context, n int, work func(context.Context,
 
 // definitions returns the source's objects, after one that stands for the database itself.
 func (m *Move) definitions(ctx context.Context) ([]object, error) {
+	const mostTries = 100
+	for tries := 1; ; tries++ {
+		if objects, err := m.tryDefinitions(ctx); !isOfSchemaChange(err) || tries == mostTries {
+			return objects, err
+		}
+	}
+}
+
+func (m *Move) tryDefinitions(ctx context.Context) ([]object, error) {
 	objects, err := m.source.objects(ctx)
 	if err != nil {
 		return nil, ofSource(err)
