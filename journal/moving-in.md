@@ -3,3 +3,72 @@
 ## The problem
 A tenant of 2 TB came in by a dump, and was offline for a day or two. It should stop its writes for seconds.
 That takes a copy of a snapshot, the source's binary log from there, and a proof that the two are equal. [The guide](../docs/moving-in.md) has the commands.
+
+## Where the work is done
+These were weighed on paper.
+
+| way | against it |
+|---|---|
+| The node follows the source, as a MySQL replica does | It must store a password, dial any address that it is given, and restart the work after each failover. |
+| The client turns events into `INSERT`, `UPDATE` and `DELETE` | A statement to parse for each row, and a mode in which triggers, `ON UPDATE` and generated columns stand back. DDL could not commit with its position. |
+| **The client reads the log, and sends its values in one statement for each commit** | Chosen. A step is parsed as DDL, so forwarding, retries and memory are those of any statement, and the session needed no change. |
+
+A binary log does not say, by default, whether an integer is unsigned or in which character set a string is. Most readers keep a history of the schema to know.
+Here the server gives each value its meaning, by the table as it is at that position. The first copy sends the same values, so there is one conversion.
+
+The fence is a key in the database and not a setting in the system database, since it must commit with the last position. A writer reads it only until its table has once been open,
+because an import begins only where there is no table. So an ordinary write pays one atomic load.
+
+A position is a file and an offset, which both servers have with or without GTIDs, and the time at which that file was created. Without the time, a reset log would be a silent gap.
+The price is that an import cannot follow its source's failover.
+
+Checking the position would alone make two importers safe, but they would fail each other's steps for ever, and two first copies would mix two snapshots. So a step also names its importer, and the newest takes over.
+
+## Comparing what is changing
+Checksums of ranges, which go stale when the log touches them, fail here: 5,000 scattered commits a second soon touch every range of a large table. A snapshot at a known position for each range would lock MySQL each time.
+
+So both servers are read as they are, and each row's digest is compared by its key. A row that differs is only a suspect, as is each row that the log names afterwards. Suspects are read again twice a second.
+The stored progress names the position from which a cutover must read the log again to find the rest. The rows cross the network twice, but no checksum function has to agree in three servers.
+
+## Speed
+`scripts/bench-moving-in`, with MySQL 8.4 and a store at 50-200 ms a request. A sale changes four rows.
+
+**Catching up.** Steps write one after another, so 25,000 sales a second leave 40 µs for each. The changes below were timed in turn on four cores of a loaded machine, which MySQL and the store shared, with a backlog of 200,000 sales.
+
+| | sales a second |
+|---|---|
+| The first version, with eight steps in flight | 9,200 |
+| Values are converted, and pages loaded, before a step's turn | 9,500 |
+| And a step takes its place in the log before its upload | 19,600, 22,900 |
+| That, but converting and loading only in its turn | 14,100, 19,300 |
+| That, but loading no pages ahead | 17,800, 20,800 |
+| That, with an empty cache | 14,400 |
+| Rejected: old rows are read with no lock or validation | 22,800, 22,600 |
+| Rejected: one lock on all rows | 20,600, 22,800 |
+| Rejected: [both of those](patches/import-without-validation.patch), in one run | 26,700 |
+
+We guessed that the processor was the limit, and moved work out of each step's turn for no gain. One dump of the goroutines showed why. The log uploads a large commit before giving it a place, so that nobody waits behind it.
+But the next step cannot begin until then, so each step waited for the store after all. `wal.InChain` skips that. The rejected pair gains a sixth, and would be the one writer whose reads are not validated.
+
+**The first copy** goes through a bulk import, which writes every byte twice: as sorted runs, and then as pages. Each pass had 32 requests of a megabyte in flight, so at most 200 MB/s, and 100 for both.
+On the same four cores, for 800 MB of 1 KB rows:
+
+| | MB/s | the node's CPU, s |
+|---|---|---|
+| Before | 54, 52 | 16.1, 13.5 |
+| A chunk's buffer doubles, and a long string is searched by `IndexByte` | 54, 54 | 15.6, 12.7 |
+| And 96 requests in flight, which a node now has if its memory allows | 70, 84 | 14.4, 9.5 |
+
+The rows arrive nearly in the order of their key, so they could go straight to pages, and only the indexes be sorted. That would halve the bytes, and spare a table of terabytes its passes of merging. It has not been built.
+A table of one range goes by ordinary commits. With 32 of those in flight instead of 8, a database of 307 tables took 12.5 s instead of 21.3.
+
+## What went wrong
+- A step that was ahead of its turn held the memory that the step before it needed. On a node of 512 MiB they waited for each other for a minute at a time. Now it takes only spare memory, and the importer bounds its bytes in flight.
+- MySQL prints `1e15` in a document where Varve prints all the digits, so 51 of 5,000 random documents "differed", and no cutover could have passed.
+- The top bit of a `BIT(64)` was taken for a sign. The test that compares every type as text, apart from the importer, found it.
+
+## Left open
+- An interrupted first copy begins anew. To resume it, each range would need a position of its own, and the log would be filtered by range.
+- Dates inside a document become strings. The log has their types, but `SELECT` does not.
+- InnoDB logs no cascades, so their rows are not compared again. Varve could report the keys that it cascades to.
+- Nothing larger than 2.5 GB has been copied.
