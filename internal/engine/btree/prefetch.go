@@ -48,7 +48,7 @@ type lookupStep struct {
 	remembers bool
 }
 
-// fetch returns the stored size of the pages whose rows it has cached. It may reorder keys.
+// fetch returns the stored size of the pages that it has fetched for their rows. It may reorder keys.
 func (p prefetcher) fetch(ctx context.Context, keys [][]byte) (storedBytes int64, _ error) {
 	for steps := []lookupStep{{root: p.root, keys: keys}}; len(steps) > 0; {
 		steps = p.withoutAnswered(ctx, steps)
@@ -57,7 +57,7 @@ func (p prefetcher) fetch(ctx context.Context, keys [][]byte) (storedBytes int64
 			roots[i] = v.root
 			if v.root.Level > 0 {
 				use = pack.ForQuery
-			} else if v.remembers {
+			} else if v.remembers && p.pages.Heat(v.root.Page) == cache.Cold {
 				storedBytes += int64(v.root.Page.Length)
 			}
 		}
