@@ -26,7 +26,7 @@ A bundle that is half dead is rewritten, and so are small ones once there are 16
 A bundle's contents are read before its data. A node that has the items, as after a restart or a promotion, reads no more, and yet knows what is bundled.
 
 **It is only a cache.** The manifest has the map's checksum, and the map has each bundle's. A page must also match its pointer. A row has [the checksum of its page](scattered-rows.md), and is used only where the tree points to that.
-A planted bug for each of the three checks is caught. Bundles lie beside the heat maps, so the owner deletes those that its map omits, and the collector deletes the rest with a dropped database. None is written until the upgrade is finalised.
+A planted bug for each of the three checks is caught. Two were not at first: the damage had missed the rows, and pages in memory answered in their place. Bundles lie beside the heat maps, so the owner deletes those that its map omits, and the collector deletes the rest with a dropped database. None is written until the upgrade is finalised.
 
 ## Measured
 A node with an empty disk and 1 GiB of memory took over a table of 2 TB, under 2,000 uniform reads a second of 100,000 rows, each in its own leaf: 1.8 GB with their pages.
@@ -35,7 +35,7 @@ One run each; answers were not checked here.
 
 | each row adds one change | warm after | reads dropped | p99 under 300 ms from |
 |---|---|---|---|
-| before | 39.7 s | 45% for 36 s, and 524 refused | 40 s |
+| before | 39.7 s | about 40% for 36 s, and 524 refused | 40 s |
 | [warming takes turns](warm-up.md#warming-starved-statements) | 35.0 s | for the first 7 s | 9 s |
 | bundles | over 12 s; all were loaded at 11 | for the first 6 s | 10 s |
 | the upper levels before the bundles of leaves, and no sweep meanwhile | **7.7 s** | **none** | **the start**: 284 ms in the first 2 s |
@@ -62,5 +62,5 @@ A working set of 4 MB whose rows were updated in 960 checkpoints took one PUT fo
 ## Left open
 - A node with no disk bundles only rows and filters.
 - Leaves that were read once, for a row that is now cached, are bundled and loaded too, last. They are most of the bytes, and worth little.
-- After loading, the walk reads each row back from the disk, to see that it is current.
+- After loading, the walk reads each row back from the disk, to see that it is current. A standby does that after every checkpoint.
 - The link's [congestion control](full-link.md) takes a node that is short of CPU for a full link. In the third run above it held bundles to 35 MB in flight for three seconds.

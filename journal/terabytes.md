@@ -80,3 +80,35 @@ the photos alone were 70%, ran on the shared machine at a load of 75. It sent 0.
 - The padded length comes from samples. One interior page in a few thousand was longer, and every read of it failed. The margin is now a third.
 - zstd's fastest level left most leaves of the benchmark's photos uncompressed, though others of the same kind shrank by 40%. It seems to skip
   entropy coding where it finds few matches. That may be worth changing for real text, and was left alone.
+
+## Later: a cold lookup also missed its leaf's parent
+Those sales were on 20 GB, whose interior pages are soon cached. A table of 2 TB has 900,000 parents of leaves, and one of 20 TB nine million. At 250 misses a second, demand takes an hour or ten
+to fetch that many, and meanwhile a cold lookup waits for the store two or three times. Yet they are 0.15 to 0.3% of the table, and lie side by side.
+
+| | |
+|---|---|
+| Load every interior page when a database opens | A database that uses a corner of its table would fetch gigabytes for nothing. Not built. |
+| With each parent, read its siblings | It takes a request for each 140, and so as many misses as there are grandparents: 66,000 at 20 TB. Not built. |
+| **Load a level whole once it has had a miss for each of its megabytes** | Chosen: the rule for renting or buying skis. It [takes turns](warm-up.md#warming-starved-statements), happens once in a tenure, and only if dense entries then take under half of the disk. |
+
+`TestColdLookupsSoonTakeOneRequestAtSizesAHundredTimesApart` counts it: after 1,000 cold lookups each takes exactly one request, at 1 GB and at 100 GB. Loading took 2 and 183 GETs.
+
+**The target of 260 ms on 20 TB is not met, nor properly measured.** These are sales with a twentieth cold, on **200 GB** of generated rows, at **1,000** a second, with every answer checked and the books audited.
+The node had two cores of an overloaded machine, and the store and the client two more. Each figure is one run of 12 s.
+
+| p99 of all sales, ms | before | levels are loaded |
+|---|---|---|
+| with point reads, from 15 s | 421, 416 | 528, 373, when even sales that did not miss took 220 to 250 at the median |
+| with point reads, from 25 s | | 285 |
+| with no point reads, from 25 s | 357 | 263 |
+| GETs a second | 326 to 338 | 147 to 216 |
+
+The point reads turn on [the lead](dating-commits-ahead.md), which takes the median commit from 120 to 170 ms. It was meant to leave the p99 alone. But once a twentieth miss, the p99 is a miss and a *typical* commit.
+Ending the lead while many commits miss would gain 20 to 60 ms there, and make reads wait. We did not build that.
+
+At 5,000 a second on an idle machine of 32 cores, we ran three or four cases side by side, and that was a mistake. On 2 TB, with node, store and client on seven or eight cores and only 5,000 photos, p99 was 579, 1,738 and 1,922 ms before, and 543, 1,535 and 1,755 after.
+Sales that did not miss were nearly as slow, so those runs say little about the cache, but for the GETs: 1,680 to 1,900 a second before, and 1,230 to 1,400 after. With four cores for the node, on a host that withheld CPU, both builds fell behind.
+**Every run on 20 TB fell behind or timed out**, also one at 1,000 a second on the overloaded machine, and we did not find out why. Its parents, 28 GB, would not have fitted the caches of those runs. Its request bill suggests that the collector was listing five million packs meanwhile.
+
+**The mix on a small cache**: `--hot-rows pipelined --photos 2000000 --connections 1400`, with `--memory 1GiB --cache-size 256MB`, on ten cores of that idle machine for node, store and client. The rows were real. It held 5,000 a second with a p99 of 426, 251 and 349 ms, at about 2,000 GETs a second in each.
+So the misses are the same in a good run and a bad one, and the difference lies elsewhere; we suspect checkpoints. The load had sent only 390 MB, so **that cache was over half of the rows, not the quarter that the target has**.

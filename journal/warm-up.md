@@ -53,3 +53,31 @@ On virtual time, 50,000 leaves that are too far apart to share a request took 19
 
 - The first version fetched a leaf twice when the map wanted both the leaf and a row of it.
 - A map holds at most about seven million rows, those in memory first. A working set of more rows than that is warmed only in part.
+
+## Warming starved statements
+When [a zone was lost](losing-a-zone.md), a survivor's statements took 8 to 10 s while it warmed ten databases.
+We reproduced that on one node of two cores. It served 4,000 small queries a second from memory, at 65% of its CPU, and then opened ten databases of 130 MB of real rows each. The store and the clients had two other cores.
+
+The cause is in [the dispatcher](overload.md). It begins a round of at most 3 ms each time that a processor falls idle, and whatever is not a statement goes first.
+Warming kept thousands of goroutines ready, so a processor was seldom idle. And the queue's delay is counted in the process's CPU time, so it looked like overload.
+
+| | verdict |
+|---|---|
+| Fewer goroutines | Their number hides the store's latency. Few enough for two cores would be too slow on any. Not built. |
+| A fixed share of the CPU, by a token bucket | It needs the cost of a request on this machine, and wastes an idle node. Not built. |
+| Warming as a tenant in the queue | A turn is timed by the wall, and most of a request's work is in the HTTP client's goroutines, so it would seem free. Its share would also depend on the number of tenants. Not built. |
+| **Wait for an idle processor, as the dispatcher does** | Chosen: before each request, and each 256 KiB of decoding or copying. |
+
+While statements are queueing, warming lets three such chances in four go by. It is not stopped, since a statement that misses costs several times as much as one that hits.
+A request waits for its turn after its lane has admitted it. Otherwise thousands would take turns that cost nothing, and be sent later with none. Building a heat map takes turns too.
+
+| on a busy machine, alternately | the resident tenant's worst 2 s: answered/s | p99, ms | refused | warm after, s |
+|---|---|---|---|---|
+| before | 17; 3,996; 3,996 | 2,626; 1,027; 1,194 | 1,978; 0; 0 | 5.5; 6.3; 5.1 |
+| taking turns | 3,795; 3,342; 3,869 | 133; 325; 202 | 0 | 10.3; 16.1; 22.0 |
+
+The price is a longer warm-up on a busy node. And that p99 is still far from the 5 to 30 ms of a warm one. We did not find out why.
+Three later runs, with bundles, met a machine with a load of 155 to 190, which left the node about one core. They refused nothing, but had a p99 of 1.2 to 5.9 s, and warmed in 28 to 33 s. They had no control. The loss of a zone was not run again.
+Other work that is outside the queue, such as replaying a log, could starve statements in the same way.
+
+Warming also used to outrun the disk, whose full buffers then dropped pages that had just been fetched. It now waits while they are half full. A scattered working set now comes from [bundles](bundles.md).
