@@ -93,7 +93,10 @@ type lexer struct {
 	at         int
 	ansiQuotes bool
 
-	previous  Token
+	previousKind TokenKind
+	previousEnd  int
+	afterDot     bool
+
 	versioned bool                 // it is inside a version comment
 	wrapped   bool                 // it has met one
 	onWrapper func(start, end int) // if not nil, is told of each end of a version comment
@@ -116,18 +119,26 @@ func LexQuoting(text string, ansiQuotes bool) (tokens []Token) {
 }
 
 // next returns false at the end of the text.
-func (l *lexer) next() (Token, bool) {
+func (l *lexer) next() (t Token, ok bool) {
+	ok = l.read(&t)
+	return t, ok
+}
+
+// read is next into a zero Token. To copy one that has just been written field by field stalls the processor.
+func (l *lexer) read(t *Token) bool {
 	closed := l.skipSpace()
 	if l.at == len(l.text) {
-		return Token{}, false
+		return false
 	}
 	kind, n := Unclosed, len(l.text)-l.at
 	if closed {
 		kind, n = l.scan(l.text[l.at:])
 	}
-	l.previous = Token{Text: l.text[l.at : l.at+n], Start: l.at, Kind: kind, partner: -1}
+	text := l.text[l.at : l.at+n]
+	t.Text, t.Start, t.Kind, t.partner = text, l.at, kind, -1
 	l.at += n
-	return l.previous, true
+	l.previousKind, l.previousEnd, l.afterDot = kind, l.at, kind == Symbol && text == "."
+	return true
 }
 
 // skipSpace passes blanks and comments. It returns false at a comment that never ends.
@@ -183,7 +194,7 @@ var longSymbols = []string{"<=>", "->>", "<=", ">=", "<>", "!=", "<<", ">>", "||
 
 // scan measures the token that text begins with.
 func (l *lexer) scan(text string) (TokenKind, int) {
-	adjacent := l.previous.End() == l.at && l.at > 0
+	adjacent := l.previousEnd == l.at && l.at > 0
 	switch c := text[0]; {
 	case isQuote(c):
 		if c == '`' || c == '"' && l.ansiQuotes {
@@ -192,11 +203,11 @@ func (l *lexer) scan(text string) (TokenKind, int) {
 		return quoted(String, text, 0)
 	case c == '@':
 		return scanAtName(text)
-	case isWordByte(c) && adjacent && l.previous.Is("."):
+	case isWordByte(c) && adjacent && l.afterDot:
 		return Name, span(text, isWordByte)
 	case len(text) > 1 && text[1] == '\'' && (c|0x20 == 'x' || c|0x20 == 'b'):
 		return quoted(Bytes, text, 1)
-	case isDigit(c), c == '.' && len(text) > 1 && isDigit(text[1]) && !(adjacent && l.previous.Kind <= Name):
+	case isDigit(c), c == '.' && len(text) > 1 && isDigit(text[1]) && !(adjacent && l.previousKind <= Name):
 		return scanNumber(text)
 	case isWordByte(c):
 		return Word, span(text, isWordByte)

@@ -29,7 +29,7 @@ type depthGauge struct {
 type depthLevel struct{ floor, deepest int }
 
 // add reports whether the statement is still shallow enough.
-func (g *depthGauge) add(t Token) bool {
+func (g *depthGauge) add(t *Token) bool {
 	const shortestDeep = maxTokenDepth / 100 // what comes before this offset is too little to matter
 	if t.Start < shortestDeep {
 		return true
@@ -70,7 +70,7 @@ func TreeBytes(text string, options sqlparser.ParserOptions) (bytes int64) {
 		compound = compound || t.Is("create", "alter")
 		if t.Is(";") && !compound {
 			break
-		} else if !depth.add(t) {
+		} else if !depth.add(&t) {
 			return bytes / 8 // it will never reach the parser
 		}
 		bytes += tokenBytes

@@ -1,5 +1,7 @@
 package parse
 
+import "slices"
+
 // clause is the part of a statement that a token is in, as far as keywords alone can tell.
 type clause uint8
 
@@ -14,7 +16,7 @@ const (
 )
 
 // clauseOf returns the clause that a token begins, if it begins one.
-func clauseOf(t, previous Token) (clause, bool) {
+func clauseOf(t, previous *Token) (clause, bool) {
 	var lower [len("returning")]byte
 	if t.Kind != Word || len(t.Text) > len(lower) {
 		return inOther, t.sign() == ';'
@@ -44,7 +46,7 @@ func clauseOf(t, previous Token) (clause, bool) {
 }
 
 // sign returns a symbol of one byte, or else zero. It is quicker than Is, for what is asked of every token.
-func (t Token) sign() byte {
+func (t *Token) sign() byte {
 	if t.Kind == Symbol && len(t.Text) == 1 {
 		return t.Text[0]
 	}
@@ -62,8 +64,13 @@ func tokenize(l *lexer, tokens []Token) ([]Token, error) {
 	var few [8]level
 	outer, at := few[:0], level{open: -1}
 	var depth depthGauge
-	defines, compound, previous := false, false, Token{}
-	for t, ok := l.next(); ok; t, ok = l.next() {
+	defines, compound, previous := false, false, new(Token)
+	for {
+		tokens = slices.Grow(tokens, 1)
+		t := &append(tokens, Token{})[len(tokens)]
+		if !l.read(t) {
+			break
+		}
 		sign := t.sign()
 		if sign == ';' && len(tokens) == 0 {
 			continue
@@ -88,7 +95,7 @@ func tokenize(l *lexer, tokens []Token) ([]Token, error) {
 		if !depth.add(t) {
 			return nil, errTooDeep
 		}
-		tokens, previous = append(tokens, t), t
+		tokens, previous = tokens[:len(tokens)+1], t
 	}
 	return tokens, nil
 }

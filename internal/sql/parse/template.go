@@ -15,11 +15,12 @@ func template(text string, tokens []Token) (_ string, args []sqltypes.Value) {
 	var out strings.Builder
 	out.Grow(len(text))
 	done, isCall := tokens[0].Start, callsOwnProcedure(tokens) && !slices.ContainsFunc(tokens[3:], func(t Token) bool { return t.Is("(") })
-	for i, t := range tokens {
+	for i := range tokens {
+		t := &tokens[i]
 		if t.Kind != String && t.Kind != Number || t.named || t.clause == inOther && !(isCall && isWholeArgument(tokens, i)) || standsOnlyForItself(tokens, i) {
 			continue
 		}
-		if v, ok := constantOf(t); ok {
+		if v, ok := constantOf(*t); ok {
 			if args == nil {
 				args = make([]sqltypes.Value, 0, min(8, (len(tokens)-i+1)/2)) // no two constants are adjacent
 			}
