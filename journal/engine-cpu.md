@@ -56,6 +56,16 @@ So a lease, the copy of the accounts and a commit's date still ask the kernel, a
 An arena for all of a transaction's bytes was rejected: the lock table keeps keys for other waiters, and callers keep values. Only lists that nothing outside points into are reused.
 They go back to their pool before the wait for the store, while they are still in the cache. Keys share one allocation, which the collector frees.
 
+## Reads of the schema
+
+Seven of a sale's eleven point reads are of the schema: a version, and each table's description and guard. Each was copied into the read set and validated at every statement.
+They also took seven of the twelve places that are validated column by column, so a transaction on more tables had few left for its rows.
+
+A read set now points at the entries of the schema's cache, which is withdrawn before any commit that touches the schema. Until then there is nothing to validate, and afterwards each key is validated as before.
+A key that is locked, or a transaction that has restarted, takes the old way, so that it still queues. Four statements went from 28.4 to 26.5 µs, the best of twelve runs each.
+
+To validate only that the cache is the same would be simpler, but then any DDL would fail every open transaction of the database.
+
 ## The mutex was not the wall
 
 On an idle machine of 32 cores, with 8 for the node and 6,000 connections. Both builds ran three times in turn. The later one also has work on the SQL layer.

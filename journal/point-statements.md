@@ -65,10 +65,40 @@ These are from a busy machine. "Share" is what the profile gave the code before 
 | ASCII text gets its key in the default collation from a table. | share 15% of sysbench's `oltp_read_only`, which went from 1.23 and 1.38 times MariaDB's CPU to 1.08 |
 | An account's sessions share its privileges and its decoded ID. A session's variables are cloned. | shares about 11% and 7.5% of a connection, which went from 1.66 times MariaDB's CPU to 1.08 |
 
-None of these is a second way to run SQL. `TestPointStatementsAllocateLittle` bounds the allocations: with its transaction, a point `SELECT` makes 34, an `UPDATE` 41 and an `INSERT` 32.
-We had aimed for none. Values are boxed, and a request outlives its statement, for a replay.
+None of these is a second way to run SQL. `TestPointStatementsAllocateLittle` bounds the allocations: with its transaction, a point `SELECT` makes 31, an `UPDATE` 37 and an `INSERT` 29.
+We had aimed for none. Values are boxed, and a request outlives its statement, for a replay. All allocation is 5.6% of a sale, and no one place has over 0.3%, so we stopped there.
 
 Lifting a `CALL`'s constants could have changed how they are converted. So 7,560 calls (35 constants, 18 types, 4 character sets or collations, 3 modes) were sent to the builds before and after. No row, warning or error differed.
+
+## The order of the work
+
+With no sockets, in a loop, a sale's four statements take 29 µs for one session, 31 for 128 sessions in turn, and 46 for 900. In a saturated node they took about 70.
+So it was worth more to change the order in which the same code runs than to shorten it.
+
+A saturated node runs statements in [rounds](overload.md), which lasted half as long as the gap between them, from 1 to 3 ms. But only a quarter of a statement's cost falls in its turn.
+The rest counted as a gap, so rounds grew to 3 ms, and each began hundreds of transactions. These then moved in step, and pushed each other out of the cache.
+
+These are µs for a sale, each pair from one process that switched between the two four times a second.
+
+| change | by itself |
+|---|---|
+| Rounds of 0.2 ms, unless other work holds the processors | 201 → 189, 177 → 163, 240 → 217 |
+| A backlog's replies leave together, about 15 at a time, so the kernel's code is warm and the client's core is woken once | 189 → 182, 193 → 184, 179 → 177, 163 → 151, 217 → 212. With the long rounds: 182 → 182. |
+| After a slow reply the socket is told to delay its acknowledgements again | 212 → 204. Reads: 9.1% → 4.2%. |
+
+The last was hidden in the cost of `read`. Once a reply has taken 40 ms, as every commit does, Linux stops treating the connection as interactive, and acknowledges the next command in a packet of its own.
+
+Only a tenant with 16 statements waiting has its replies gathered. A quiet neighbour would gain nothing for its delay, and at part load batches had one reply, and cost 4 to 11% more.
+
+| other changes | by itself |
+|---|---|
+| Each statement of a packet is matched with a template, and a plan is shared if its user variables have the same types. A sale in one packet had been parsed and planned each time. | shares 19% for parsing, 28% for planning and 5% for shapes and traits. It needs both changes to save the planning. |
+| [Reads of the schema](engine-cpu.md#reads-of-the-schema) | 28.4 → 26.5 µs in the loop |
+| A session's statements share a context and a buffer | 26.5 → 25.6 µs in the loop; 10.1 → 8.8 KB |
+| Sessions share prepared statements, and more of a session is one allocation | Not resolved in the loop. The functions that first touch those: 1.8% → under 1%. |
+| The time of day is judged once a millisecond | share 1.7% |
+| The queue's tickets are reused | 0.6 KB of a sale; no time that showed |
+| Tokens are written in place | `BenchmarkMatch`, s of CPU: 1.65 → 1.25, 2.11 → 0.83, 1.96 → 1.61. It was 5% of the mix as text. |
 
 ## What lost
 
@@ -76,10 +106,16 @@ Lifting a `CALL`'s constants could have changed how they are converted. So 7,560
 |---|---|
 | [Warm stacks](patches/warm-stacks.patch): each command runs on a pooled coroutine, whose stack the last command has just used. That is much of what an event loop would give. | 309 → 335, 377 → 376 and 433 → 455 µs. We guess that too many statements wait, for a turn or for the store, and keep their stacks meanwhile. |
 | Touching every cache line of a session as its command arrives, so that the misses overlap | 0.6 and 0.9 points of the session's share. It needs `unsafe`. |
+| `recv` and `send` in place of `read` and `write` | Up to 7% in a prototype, but 177 → 177 and 204 → 214 by the medians. Raw system calls, which need `unsafe`, were no better: 177.3 and 176.6. |
+| Waiting for the socket before reading it, so that no read is empty | 169 → 166, 171 → 167, 146 → 152. It also loses a wake-up if the client sends ahead. |
+| Statements of open transactions do not queue for a turn | 151 → 146, 196 → 189, 163 → 163: too little to give up the queue's fairness for |
+| Rounds of 0.1 ms | 177 → 190: the dispatcher and the client are woken too often |
+| A limit of 3, 8 or 24 open transactions | 201 → 218, 180, 172. Short rounds gain as much, and a slow client holds no place. |
+| Profile-guided optimisation | 291 → 263 and 226 → 254, side by side. The share of the kernel's writes did not move. |
 | `MADV_HUGEPAGE` and `MADV_COLLAPSE` on the heap | 508 → 511 and 436 → 430 µs, in a virtual machine. We did not check that the pages were granted. |
 
 **An event loop was not built, and the empty reads remain.** Go's poller forgets a socket's readiness when a read begins, so only a poller of our own could skip them.
-By the profile it would save about 3.5%, for a second implementation of `net.Conn` that runs only on Linux. Rows still pass through their text form on the way to the socket: that takes under 1% of a sale.
+That would save 2% at most, for a second implementation of `net.Conn` that runs only on Linux. Rows still pass through their text form on the way to the socket: that takes under 1% of a sale.
 
 ## Measuring
 
@@ -87,9 +123,13 @@ By the profile it would save about 3.5%, for a second implementation of `net.Con
 
 - Two cores of the busy machine differed by half at the same moment. `TOGETHER=1` puts all the servers on one core, which leaves a noise of about 5%.
   Use that only for builds of Varve: MariaDB's 32 threads took nine tenths of a shared core.
+- Two processes that took turns on one core still differed by 15% from turn to turn. One process with a temporary switch, flipped every 250 ms, resolves about 3%.
+  Take the median of its turns: one checkpoint is a tenth of a side's time.
 - Smaller gains show only as shares of a profile.
 - For the first ten seconds the heap grows, and page faults take up to 14%. The short runs above include those.
 
 ## Wrong guesses
 
 - That cold stacks and the scheduler were most of the cost. They are about 3%, apart from cache misses that the patch did not cure.
+- That a sale in one packet was slow because its replies are held. It never reached the caches.
+- That allocation was most of what remained. It is a twentieth.
