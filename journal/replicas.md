@@ -42,6 +42,18 @@ Having the owner write those packs for it would mend that.
 
 `scripts/bench-replicas` runs these, and checks that each lookup shows every sale that had been acknowledged.
 
+These are three runs on an idle machine of 32 cores, with three replicas. Each node had two cores for the first row (4 s), and four for the others (10 s).
+
+| | target | measured |
+|---|---|---|
+| lookups a second, with three replicas and with the owner alone | 2.7 times | 100,000 and 34,000; 106,000 and 36,000; 113,000 and 32,000 |
+| a lookup's p99, at 5,000 sales a second | 15 ms | **184**, **22**, 10 |
+| the sales' p99, without and with eight reports and 350 to 390 MB/s of downloads | within 5%, at 500 MB/s | **169 and 205**; 175 and 183; 166 and 171 |
+
+The first row flatters replicas, since the same 384 connections are spread over three nodes. On a loaded machine, killing one of two replicas failed 4 lookups of 12,000, and no sale.
+The 205 is not explained. The 184 looks like pages fetched from the store, and reading the code found a way: a row that readers had found in the memtable was in no cache, so a changeover left it cold.
+A test on virtual time showed that. Replicas now keep a sample of those keys, and load them too. The table has not been measured since.
+
 **The lead was too short.** On the owner, a commit that is due but not durable holds up only the readers of its rows. On a replica it holds up all.
 These are with one replica, 1,500 sales and 1,000 lookups a second, on four cores of a loaded machine. The last two ran side by side for 40 s, and the first for 8 s.
 

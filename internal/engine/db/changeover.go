@@ -1,9 +1,12 @@
 package db
 
 import (
+	"bytes"
 	"context"
 	"sort"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/engine/btree"
 	"github.com/varvedb/varve/internal/engine/ledger"
@@ -44,13 +47,40 @@ func (s *Standby) beginChangeover(to ledger.Checkpoint) {
 	next.moveTo(to)
 	ctx, cancel := context.WithCancel(objstore.WithPriority(context.Background(), objstore.PriorityWarmUp))
 	s.changeover = changeover{from: s.reader.current, to: next, warm: warm, cancel: cancel}
-	old := btree.Open(r.pages, r.tree.Data)
+	old, hits := btree.Open(r.pages, r.tree.Data), s.reader.current.hits
 	s.workers.Go(func() {
 		defer close(warm)
 		if heat, err := old.BuildHeatMap(ctx, false); err == nil {
 			btree.Open(next.pages, to.Data).Warm(ctx, heat, new(atomic.Int64)) // if it fails, readers load what they need
 		}
+		to.Keys(next.pages).Prefetch(ctx, hits.keys())
 	})
+}
+
+// memtableHits is a direct-mapped sample of the keys that readers have found in a memtable. The cache knows nothing of those.
+type memtableHits [1 << 13]atomic.Pointer[[]byte]
+
+// note does nothing if h is nil.
+func (h *memtableHits) note(key []byte) {
+	if h != nil { // apart from add, so that an owner's read makes no call
+		h.add(key)
+	}
+}
+
+func (h *memtableHits) add(key []byte) {
+	slot := &h[xxh3.Hash(key)%uint64(len(h))]
+	if known := slot.Load(); known == nil || !bytes.Equal(*known, key) {
+		slot.Store(new(bytes.Clone(key)))
+	}
+}
+
+func (h *memtableHits) keys() (keys [][]byte) {
+	for i := range h {
+		if key := h[i].Load(); key != nil {
+			keys = append(keys, *key)
+		}
+	}
+	return keys
 }
 
 // stepChangeover replays one group, or ends the changeover if none is left.

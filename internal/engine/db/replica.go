@@ -180,7 +180,7 @@ func (v *version) shows(r *replayer) bool {
 func (r *Replica) publishLocked(from *replayer) *version {
 	if !r.current.shows(from) {
 		r.retire()
-		r.current = &version{replica: r, checkpoint: from.tree}
+		r.current = &version{replica: r, hits: new(memtableHits), checkpoint: from.tree}
 		r.current.layers.Store(&layers{active: from.table, tree: from.tree.Keys(from.pages)})
 		r.current.refs.Store(1)
 		r.versions = append(r.versions, r.current)

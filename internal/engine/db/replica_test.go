@@ -178,10 +178,12 @@ func TestReplicaDoesNotWaitForTheStoreAfterACheckpoint(t *testing.T) {
 		r := w.replicaOf(d)
 		w.wantOnReplica(r, string(row(1)), "row")
 		w.commit(d, set(string(row(2)), "changed"))
+		w.commit(d, set(string(row(15_000)), "only in the memtable"))
 		go d.Checkpoint(w.Context())
 		for range 1000 {
 			began := time.Now()
 			w.wantOnReplica(r, string(row(1)), "row")
+			w.wantOnReplica(r, string(row(15_000)), "only in the memtable")
 			if time.Since(began) > 5*time.Millisecond {
 				t.Fatalf("a read of a cached row took %v", time.Since(began))
 			}

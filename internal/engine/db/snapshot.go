@@ -45,6 +45,7 @@ func (l *layers) fromMemory(key []byte, seq base.Seq) (_ kv.Value, decided bool)
 type version struct {
 	db         *DB                    // nil if there is no writer here
 	replica    *Replica               // nil unless it is one's
+	hits       *memtableHits          // likewise
 	checkpoint ledger.Checkpoint      // whose tree is under the memtables
 	layers     atomic.Pointer[layers] // nil once unused, or once the memory has been taken back
 	refs       atomic.Int64           // snapshots, and one for being current
@@ -189,6 +190,7 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) (kv.Value, error) {
 		return nil, err
 	}
 	if value, decided := l.fromMemory(key, s.seq); decided {
+		s.version.hits.note(key)
 		return value, nil
 	}
 	value, err := l.tree.Get(ctx, key)
@@ -202,6 +204,7 @@ func (s *Snapshot) GetCached(key []byte) (_ kv.Value, ok bool) {
 		return nil, false
 	}
 	if value, decided := l.fromMemory(key, s.seq); decided {
+		s.version.hits.note(key)
 		return value, true
 	}
 	return l.tree.GetCached(key)
