@@ -74,8 +74,8 @@ A replica has no cache of the schema's keys. All its reads of pages were 3.2%, s
 ## Evidence
 
 - `model/replicas` holds in 3.7 million states, and breaks without any one of seven rules. Its first two counterexamples were mistakes in the model.
-- In `TestReplicas`, standbys listen to any process that believes itself the owner, and the oracle judges their reads as any other. 2,500 seeds passed. The simulation of long jobs verifies a replica beside index builds and the collector.
-- The eight planted bugs whose names begin with `replica-` are all caught.
+- In `TestReplicas`, standbys listen to any process that believes itself the owner, and the oracle judges their reads as any other. 5,000 seeds passed. The simulation of long jobs verifies a replica beside index builds and the collector.
+- The nine planted bugs whose names begin with `replica-` are all caught.
 - With two replicas, `varve verify` kept every promise through 30 faults and 65,000 commits, and `promisecheck` through 27 faults and 68,000.
   The second proves less: it often has a table locked, and in one sample 72% of its reads were passed to the owner. A rolling upgrade from 0.2.0 held too.
 

@@ -142,12 +142,15 @@ func TestStreamIsOfBarePositionsForRelease020(t *testing.T) {
 
 // fill makes a tree of many pages.
 func (w *world) fill(d *db.DB, value string) {
-	var b kv.Batch
-	for i := range 20_000 {
-		b.Writes = append(b.Writes, kv.Write{Key: row(i), Value: kv.NewValue([]byte(value))})
-	}
-	w.commit(d, b)
+	w.commit(d, rowsFrom(0, value))
 	w.must(d.Checkpoint(w.Context()))
+}
+
+func rowsFrom(first int, value string) (b kv.Batch) {
+	for i := range 20_000 {
+		b.Writes = append(b.Writes, kv.Write{Key: row(first + i), Value: kv.NewValue([]byte(value))})
+	}
+	return b
 }
 
 func TestReplicaSeesPagesThatWereNeverInTheLog(t *testing.T) {
@@ -178,12 +181,12 @@ func TestReplicaDoesNotWaitForTheStoreAfterACheckpoint(t *testing.T) {
 		r := w.replicaOf(d)
 		w.wantOnReplica(r, string(row(1)), "row")
 		w.commit(d, set(string(row(2)), "changed"))
-		w.commit(d, set(string(row(15_000)), "only in the memtable"))
+		w.commit(d, rowsFrom(20_000, "only in the memtable"))
 		go d.Checkpoint(w.Context())
 		for range 1000 {
 			began := time.Now()
 			w.wantOnReplica(r, string(row(1)), "row")
-			w.wantOnReplica(r, string(row(15_000)), "only in the memtable")
+			w.wantOnReplica(r, string(row(30_000)), "only in the memtable")
 			if time.Since(began) > 5*time.Millisecond {
 				t.Fatalf("a read of a cached row took %v", time.Since(began))
 			}
