@@ -32,8 +32,16 @@ The stored progress names the position from which a cutover must read the log ag
 
 ## Speed
 `scripts/bench-moving-in`, with MySQL 8.4 and a store at 50-200 ms a request. A sale changes four rows.
+The node, the importer, MySQL, its load and the store all shared four cores, of a machine whose load was about 175. It has yet to be timed on an idle one, but for one run in which 1.5 GB of images came in at 140 MB/s on eight cores.
 
-**Catching up.** Steps write one after another, so 25,000 sales a second leave 40 µs for each. The changes below were timed in turn on four cores of a loaded machine, which MySQL and the store shared, with a backlog of 200,000 sales.
+| | target | three runs |
+|---|---|---|
+| lag at 5,000 sales a second: the median; the worst | under 1 s | 0.47, 0.35, 0.36 s; 0.87, 0.91, 0.77 s |
+| a cutover under that load, from `super_read_only` to a commit in Varve | under 5 s | 1.0, 0.8, 0.7 s |
+| catching up, just after the copy | 25,000 a second | **missed**: 15,600, 13,000, 14,100 |
+| the first copy, of 800 MB in rows of 1 KB with one index | 200 MB/s on 8 cores | **missed**: 56, 53, 54 MB/s |
+
+**Catching up.** Steps write one after another, so 25,000 sales a second leave 40 µs for each. The changes below were timed in turn on those four cores, at a load of about 45, with a warm cache and a backlog of 200,000 sales.
 
 | | sales a second |
 |---|---|
@@ -51,7 +59,7 @@ We guessed that the processor was the limit, and moved work out of each step's t
 But the next step cannot begin until then, so each step waited for the store after all. `wal.InChain` skips that. The rejected pair gains a sixth, and would be the one writer whose reads are not validated.
 
 **The first copy** goes through a bulk import, which writes every byte twice: as sorted runs, and then as pages. Each pass had 32 requests of a megabyte in flight, so at most 200 MB/s, and 100 for both.
-On the same four cores, for 800 MB of 1 KB rows:
+At a load of about 30, for 800 MB of 1 KB rows:
 
 | | MB/s | the node's CPU, s |
 |---|---|---|
@@ -71,4 +79,4 @@ A table of one range goes by ordinary commits. With 32 of those in flight instea
 - An interrupted first copy begins anew. To resume it, each range would need a position of its own, and the log would be filtered by range.
 - Dates inside a document become strings. The log has their types, but `SELECT` does not.
 - InnoDB logs no cascades, so their rows are not compared again. Varve could report the keys that it cascades to.
-- Nothing larger than 2.5 GB has been copied.
+- Nothing larger than 1.5 GB has been copied.
