@@ -59,6 +59,7 @@ type Result struct {
 type copier struct {
 	turn     chan struct{} // held for a round
 	last     uint64        // the last manifest that it has seen; guarded by turn
+	copied   int64         // by the last round; likewise
 	progress atomic.Pointer[Progress]
 }
 
@@ -91,12 +92,15 @@ func (s *Store) Update(ctx context.Context, source Source, request Request) (res
 		last, err := chain.recent(ctx, c.last)
 		for again := err == nil; again; again = err == errOvertaken {
 			r := round{Store: s, Request: request, source: source, chain: chain, last: last}
+			if request.Following {
+				r.expectedBytes = max(c.copied, copyBytes)
+			}
 			c.progress.Store(&r.progress)
 			last, err = r.run(ctx)
 			result.CopiedBytes += r.copiedBytes
 		}
 		if err == nil {
-			result.Manifest, c.last = last, last.Number
+			result.Manifest, c.last, c.copied = last, last.Number, result.CopiedBytes
 		}
 		return err
 	})
@@ -107,9 +111,10 @@ func (s *Store) Update(ctx context.Context, source Source, request Request) (res
 type round struct {
 	*Store
 	Request
-	source Source
-	chain  manifests
-	last   *Manifest
+	source        Source
+	chain         manifests
+	last          *Manifest
+	expectedBytes int64 // see transfer.expected
 
 	progress    Progress
 	copiedBytes int64
@@ -198,7 +203,7 @@ func (r *round) draft(ctx context.Context, cut Cut) (next Manifest, _ error) {
 func (r *round) copy(ctx context.Context, cut Cut, have State, listed *inventory.Inventory) (err error) {
 	t := transfer{
 		want: cut.State, have: have, from: cut.Stored, to: have.Stored, through: cut.Manifest.Epoch,
-		listed: listed, room: r.room, progress: &r.progress,
+		listed: listed, room: r.room, progress: &r.progress, expected: r.expectedBytes,
 	}
 	t.want.Manifest = editionOf(cut.Manifest) // what only copies and jobs need is left behind
 	t.needs = t.want.Needs()

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/engine/history"
 	"github.com/varvedb/varve/internal/engine/inventory"
@@ -30,6 +32,8 @@ const (
 	leastBytes = copyBytes / 512
 	// blobBatch is how many blobs are looked up in a ledger at once.
 	blobBatch = 1024
+	// spreadOver is most of the time between the rounds of a backup that follows.
+	spreadOver = 3500 * time.Millisecond
 )
 
 // Progress is how far a copy has got, in bytes. Total is an estimate, and zero if there is none.
@@ -46,10 +50,14 @@ type transfer struct {
 	listed   *inventory.Inventory
 	room     *semaphore.Weighted
 	progress *Progress
+	// expected, unless it is zero, is about how many bytes there are to copy, and has them spread out.
+	expected int64
 
-	group  *errgroup.Group
-	blobs  []ledger.Object // waiting to be looked up
-	copied atomic.Int64    // bytes
+	began   time.Time // when the first copy was started
+	started int64     // bytes
+	group   *errgroup.Group
+	blobs   []ledger.Object // waiting to be looked up
+	copied  atomic.Int64    // bytes
 	// doubted has the index, in want.Checkpoints, of the end of each stretch of log in which a fleeting blob seems to be missing.
 	doubted sync.Map
 }
@@ -138,6 +146,7 @@ func (t *transfer) start(ctx context.Context, o ledger.Object) error {
 			continue
 		}
 		room := min(max(bytes, leastBytes), copyBytes)
+		t.spread(ctx, bytes)
 		if err := t.room.Acquire(ctx, room); err != nil {
 			return err
 		}
@@ -149,6 +158,18 @@ func (t *transfer) start(ctx context.Context, o ledger.Object) error {
 		})
 	}
 	return nil
+}
+
+// spread waits until it is time to start on some more bytes. Seconds' worth of images, copied in one
+// burst, would take the processors and the link from commits. It delays a transfer by spreadOver at most.
+func (t *transfer) spread(ctx context.Context, bytes int64) {
+	if t.started == 0 {
+		t.began = time.Now()
+	} else if t.expected > 0 {
+		share := min(float64(t.started)/float64(t.expected), 1)
+		clock.Sleep(ctx, time.Duration(share*float64(spreadOver))-time.Since(t.began))
+	}
+	t.started += bytes
 }
 
 func (t *transfer) copy(ctx context.Context, o ledger.Object, source, target string, bytes int64) error {
