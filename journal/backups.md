@@ -72,7 +72,18 @@ That mix was a poor choice. On the defaults its hot row holds it under 5,000 a s
 
 The lag is the 5 s between rounds, plus a round. A round is about ten round trips, plus 500 MB at what 128 MiB in flight allow: by arithmetic, 500 MB/s.
 
-Recovering 2.3 to 2.5 GiB of that, the database served after 2.9, 3.1 and 2.9 s, and had been copied 10.7, 10.7 and 10.3 s later, its opening included. Nothing before serving depends on the size.
+**Where processors are scarce, a backup does raise the p99.** Those runs copied five seconds of images in one burst. A round now spreads what it expects over 3.5 s, going by the last round's bytes.
+These runs had `--sale call` at 1,500 commits/s and 58 MB/s, with the node, the client and both stores on four cores of a machine whose load was about 180:
+
+| alternating | p99, ms | against | worst lag, s |
+|---|---|---|---|
+| bursts, against no backup | 379, 363, 609 | 207, 188, 260 | 8.1 |
+| spread, against no backup | 732 (beside a compiler), 325, 263 | 209, 187, 239 | 10.7 |
+| spread, against bursts | 207, 186, 416 | 413, 333, 501 | 10.9 |
+
+So spreading won each of its three pairs, for 3 s of lag, but the noise is as large as what is left. That the p99 is unchanged at 5,000 commits a second has not been shown. On those cores that rate is an overload even with no backup.
+
+Recovering 2.3 to 2.5 GiB on the idle machine, the database served after 2.9, 3.1 and 2.9 s, and had been copied 10.7, 10.7 and 10.3 s later, its opening included. Nothing before serving depends on the size.
 
 `varve recover --all` took 101 s for 151 small databases and their accounts, because it opened them in turn. Opening 100 at a time made it 17 s (one run each, on a loaded machine).
 
