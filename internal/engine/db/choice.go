@@ -1,7 +1,6 @@
 package db
 
 import (
-	"math"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
@@ -12,7 +11,7 @@ import (
 type LogChoice int32
 
 const (
-	// LogAuto shares a log while the database is quiet, and has no pace of its own.
+	// LogAuto shares a log while the database fits in it, and has no pace of its own.
 	LogAuto LogChoice = iota
 	// LogOwn never shares one.
 	LogOwn
@@ -21,45 +20,37 @@ const (
 )
 
 const (
-	// At this many commits a second a log of its own goes at nearly full pace, so sharing gains
-	// the database nothing. At this many bytes a second it would slow the segments of others.
-	busyCommits, busyBytes = 2000, 3 << 19
-	// A busy database counts as quiet again after this long at under half of that load.
-	quietAfter = 10 * time.Second
+	// A database that did not fit in the shared log stays out until it would have fitted for this long.
+	stayOutFor = 10 * time.Second
 
-	loadHorizon  = time.Second
-	minLoadStep  = 200 * time.Millisecond
-	loadInterval = time.Second // the longest step while the database is busy
+	weightHorizon = time.Second
+	minWeighStep  = 200 * time.Millisecond
+	weighInterval = time.Second // the longest step while the database is not light
 )
 
-// loadMeter tells a busy database from a quiet one. It does no I/O.
-type loadMeter struct {
-	at        clock.Instant
-	usage     wal.Usage // at that moment
-	load      float64   // smoothed; 1 is busy
-	busyUntil clock.Instant
+// scales work out a database's weight, as package sharedlog defines it. They do no I/O.
+type scales struct {
+	at     clock.Instant
+	bytes  int64 // appended by that moment
+	weight int64 // smoothed
 }
 
-// isBusy takes in the writer's counters, which it may be given at any intervals.
-func (m *loadMeter) isBusy(now clock.Instant, usage wal.Usage) bool {
-	busy := now < m.busyUntil
-	elapsed := now.Sub(m.at)
-	if elapsed < minLoadStep {
-		return busy
+// weigh takes in the writer's counters, which it may be given at any intervals. It reports whether the weight is new.
+func (s *scales) weigh(now clock.Instant, usage wal.Usage) bool {
+	elapsed := now.Sub(s.at)
+	if elapsed < minWeighStep {
+		return false
 	}
-	work := max(float64(usage.Commits-m.usage.Commits)/busyCommits, float64(usage.Bytes-m.usage.Bytes)/busyBytes)
-	m.load = m.load*math.Exp(-elapsed.Seconds()/loadHorizon.Seconds()) + work/max(loadHorizon, elapsed).Seconds()
-	m.at, m.usage = now, usage
-	if m.load >= 1 || busy && m.load >= 0.5 {
-		m.busyUntil = now.Add(quietAfter)
-	}
-	return now < m.busyUntil
+	latest := float64(usage.Bytes-s.bytes) * usage.Wait.Seconds() / elapsed.Seconds()
+	s.weight += int64((latest - float64(s.weight)) * min(elapsed.Seconds()/weightHorizon.Seconds(), 1))
+	s.at, s.bytes = now, usage.Bytes
+	return true
 }
 
 // situation is all that decides whether a database changes logs.
 type situation struct {
 	choice LogChoice
-	quiet  bool // and it has no pace of its own
+	fits   bool // in the shared log, and it has no pace of its own
 	// alone means that the node has too few databases for sharing to be worth starting.
 	alone      bool
 	backingOff bool // shared logs keep being closed by force
@@ -82,7 +73,7 @@ const (
 )
 
 func (s situation) decide() move {
-	wantsShared := s.choice == LogShared || s.choice == LogAuto && s.quiet
+	wantsShared := s.choice == LogShared || s.choice == LogAuto && s.fits
 	switch {
 	case !s.shared:
 		if wantsShared && !s.backingOff && (!s.alone || s.choice == LogShared) {

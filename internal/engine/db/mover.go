@@ -30,7 +30,9 @@ type mover struct {
 	done     chan struct{}
 
 	// These belong to run.
-	meter      loadMeter
+	scales     scales
+	booking    *sharedlog.Booking
+	outUntil   clock.Instant         // see stayOutFor
 	membership *sharedlog.Membership // nil while it is in its own log
 }
 
@@ -55,10 +57,11 @@ func (m *mover) run() {
 	if m.pool == nil {
 		return
 	}
-	m.meter.at = m.env.Clock.Now()
+	m.scales.at, m.booking = m.env.Clock.Now(), m.pool.NewBooking()
+	defer m.booking.Cancel()
 	// A database that was busy before it was opened here has a moment to show it.
 	var news signal
-	for recheck := time.After(loadInterval); ; news = m.news {
+	for recheck := time.After(weighInterval); ; news = m.news {
 		var lost, retired <-chan struct{}
 		if m.membership != nil {
 			lost = m.membership.Lost
@@ -81,16 +84,28 @@ func (m *mover) run() {
 		}
 		m.useEnds(m.membership) // the upgrade may have been finalised since it joined
 		// These pass with time alone.
-		if now := m.env.Clock.Now(); now < m.meter.busyUntil || s.backingOff || s.retired {
-			recheck = time.After(loadInterval)
+		if m.env.Clock.Now() < m.outUntil || !sharedlog.Light(m.scales.weight) || s.backingOff || s.retired {
+			recheck = time.After(weighInterval)
 		}
 	}
 }
 
+// fits keeps the database's booking up to date, and reports whether it has room in the shared log.
+func (m *mover) fits() bool {
+	now := m.env.Clock.Now()
+	if m.scales.weigh(now, m.writer.Usage()) {
+		if m.ownPace.Load() {
+			m.booking.Cancel()
+		} else if !m.booking.Book(m.scales.weight) {
+			m.outUntil = now.Add(stayOutFor)
+		}
+	}
+	return now >= m.outUntil && !m.ownPace.Load()
+}
+
 func (m *mover) observe() situation {
-	busy := m.meter.isBusy(m.env.Clock.Now(), m.writer.Usage())
 	s := situation{
-		choice: LogChoice(m.choice.Load()), quiet: !busy && !m.ownPace.Load(),
+		choice: LogChoice(m.choice.Load()), fits: m.fits(),
 		alone: m.env.tenants.Load() < int64(m.pool.MinDatabases), backingOff: m.pool.BackingOff(),
 		ownListed: m.chain.Current().Find(m.epoch, wal.Stay{}) != nil,
 	}
@@ -136,6 +151,13 @@ func (m *mover) join() error {
 	membership, err := m.pool.Join(m.writer.Context(), m.log.Lineage.DB)
 	if err != nil {
 		return err
+	}
+	// There is no way back from a stalled log, which alone can make the old stay's last records durable.
+	// A database that had to leave tries the log first, since a stall may be what drove it out.
+	if m.membership == nil && m.outUntil != 0 && !membership.Probe(m.writer.Context()) {
+		membership.Vacate()
+		m.outUntil = m.env.Clock.Now().Add(stayOutFor)
+		return nil
 	}
 	m.useEnds(membership)
 	err = m.addStay(membership.Epoch(m.epoch))

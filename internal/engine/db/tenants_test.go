@@ -231,6 +231,7 @@ func TestManyTenants(t *testing.T) {
 	if !*measureTenants {
 		t.Skip("it takes minutes: use -tenants -v")
 	}
+	t.Run("busy", measureCrowds)
 	for _, c := range fleetCases {
 		for _, logs := range []string{"own", "shared"} {
 			t.Run(c.name+"/"+logs, func(t *testing.T) {

@@ -96,7 +96,9 @@ func (l log) decodeInto(number uint64, into **Manifest) func([]byte) error {
 // end closes and seals the log, starting from any of its manifests. It returns one
 // that records the end, and a moment by which the last segment had been sent.
 func (l log) end(ctx context.Context, m *Manifest) (_ *Manifest, seen clock.Instant, err error) {
-	search := l.slots().SearchForEnd(objstore.WithPriority(ctx, objstore.PriorityLog), m.epoch(), 0)
+	recent := m.epoch()
+	recent.Floor = m.Last // a busy log has several pages of slots below that
+	search := l.slots().SearchForEnd(objstore.WithPriority(ctx, objstore.PriorityLog), recent, 0)
 	defer search.Close()
 	for m.State == Open {
 		m, err = l.propose(ctx, m, m.next(Closed))

@@ -36,7 +36,7 @@ type Config struct {
 }
 
 // PaceFor returns the pace of a shared log, on a node whose databases have the given one.
-// It has the same limit, but reaches that at half the load, since it is paid for by many.
+// It reaches the same limit at half the load, since it is paid for by many. Several busy members raise that limit: see Booking.
 func PaceFor(own wal.Pace) wal.Pace {
 	own.CommitsPerSegment /= 2
 	return own
@@ -73,6 +73,8 @@ type Pool struct {
 	current *keeper         // nil if there is none
 	losses  []clock.Instant // when the last two logs were found to be closed by force
 	stats   Stats
+	// These are the sum and the number of the bookings that are not empty.
+	weight, bookings int64
 }
 
 // Stats counts what has happened to a node's shared logs.

@@ -143,7 +143,7 @@ func (p *pipeline) sendable() []Group {
 // due returns when to call send next. queued says that more records are
 // waiting to be added.
 func (p *pipeline) due(queued bool) clock.Instant {
-	if p.fenced || p.flyingBytes() >= maxFlyingBytes || p.windowFull() && p.newestIdle() == nil {
+	if p.fenced || p.flyingBytes() >= p.flyingLimit() || p.windowFull() && p.newestIdle() == nil {
 		return never
 	}
 	at := max(min(p.pacer.next(p.idle()), p.raceFrom()), p.gatherUntil)
@@ -303,6 +303,15 @@ func (p *pipeline) newestIdle() *flight {
 	}
 	return nil
 }
+
+// stretched returns a limit on bytes, raised in proportion for a pace of up to twice the default. A shared
+// log goes at that pace when it stands for four logs, each of which would have had the limit to itself.
+func (p *pipeline) stretched(limit int) int {
+	return int(float64(limit) * min(max(p.pacer.pace.Max/DefaultPace.Max, 1), 2))
+}
+
+// flyingLimit is stretched twice, since segments are then both more and larger.
+func (p *pipeline) flyingLimit() int { return p.stretched(p.stretched(maxFlyingBytes)) }
 
 func (p *pipeline) flyingBytes() (n int) {
 	for _, f := range p.flights {

@@ -49,6 +49,24 @@ func (s *Seat) Epoch(number base.Epoch) Epoch {
 	}
 }
 
+// Probe reports whether the log holds its lease, or comes to within the length of one.
+func (s *Seat) Probe(ctx context.Context) bool {
+	sender := s.log.sender
+	ctx, cancel := context.WithTimeout(ctx, sender.epoch.Lease)
+	defer cancel()
+	for {
+		leased, renewed := sender.lease.confirm(sender.clock.Now(), longAgo)
+		if leased {
+			return true
+		}
+		select {
+		case <-renewed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
 // Vacate gives the seat up. Its parts still hold the floor down until they are archived.
 func (s *Seat) Vacate() {
 	s.log.mu.Lock()
@@ -125,7 +143,7 @@ func (s *Seat) cut() []Group {
 	if w.ending || w.stay.Load() != s.stay {
 		return nil
 	}
-	w.carry(groupsOf(w.dequeue(int64(maxMemberBytes - s.carriedBytes))))
+	w.carry(groupsOf(w.dequeue(int64(s.log.sender.pipe.stretched(maxMemberBytes) - s.carriedBytes))))
 
 	now := w.cfg.Clock.Now()
 	w.mu.Lock()

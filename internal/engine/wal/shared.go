@@ -75,6 +75,9 @@ func (l Log) NewShared(cfg SharedConfig) *Shared {
 	return s
 }
 
+// SetPace changes the log's budget from the next segment on.
+func (s *Shared) SetPace(pace Pace) { s.sender.pace.Store(&pace) }
+
 // Changed receives when Advance may return something new.
 func (s *Shared) Changed() <-chan struct{} { return s.changed }
 
@@ -104,7 +107,7 @@ func (s *Shared) sealed() { s.lose() }
 // hasRoom is false while segments are as large as they should get. The members' queues
 // then wait for a win: to spill them would take a request for each member.
 func (s *Shared) hasRoom(addedBytes int) bool {
-	return groupsBytes(s.sender.pipe.groups...)+addedBytes < maxCarriedBytes
+	return groupsBytes(s.sender.pipe.groups...)+addedBytes < s.sender.pipe.stretched(maxCarriedBytes)
 }
 
 func (s *Shared) queued() bool {

@@ -112,6 +112,8 @@ type Usage struct {
 	DatedAhead     int64 // of the commits
 	// SharedSegments is its share of the segments of shared logs, each of which is divided by bytes.
 	SharedSegments float64
+	// Wait is how long its records have lately taken to become durable.
+	Wait time.Duration
 }
 
 // waitSet lets the commits that share a segment wait on one channel.
@@ -295,7 +297,11 @@ func (w *Writer) SetPace(pace Pace) {
 func (w *Writer) Usage() Usage {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.usage
+	usage := w.usage
+	if len(w.waitSets) > 0 { // in a stall none becomes durable, and those that wait are half as old as the first
+		usage.Wait = max(usage.Wait, time.Since(w.waitSets[0].began)/2)
+	}
+	return usage
 }
 
 // Last returns the last record that has been appended.
@@ -395,7 +401,9 @@ func (w *Writer) publish(last base.Seq, ownSlot base.Slot) {
 	for len(w.waitSets) > 0 && w.waitSets[0].through <= last {
 		w.release(w.waitSets[0].backlogBytes)
 		close(w.waitSets[0].durable)
-		w.dates.noteWait(time.Since(w.waitSets[0].began))
+		wait := time.Since(w.waitSets[0].began)
+		w.dates.noteWait(wait)
+		w.usage.Wait += (wait - w.usage.Wait) / 8
 		if end := w.waitSets[0].endBrief; end != nil {
 			end()
 		}
