@@ -82,7 +82,7 @@ func (m *mover) run() {
 		if !m.act(s) {
 			return
 		}
-		m.useEnds(m.membership) // the upgrade may have been finalised since it joined
+		m.useNewFormats(m.membership) // the upgrade may have been finalised since it joined
 		// These pass with time alone.
 		if m.env.Clock.Now() < m.outUntil || !sharedlog.Light(m.scales.weight) || s.backingOff || s.retired {
 			recheck = time.After(weighInterval)
@@ -159,7 +159,7 @@ func (m *mover) join() error {
 		m.outUntil = m.env.Clock.Now().Add(stayOutFor)
 		return nil
 	}
-	m.useEnds(membership)
+	m.useNewFormats(membership)
 	err = m.addStay(membership.Epoch(m.epoch))
 	if err == nil {
 		err = m.writer.MoveTo(membership.Seat)
@@ -173,9 +173,12 @@ func (m *mover) join() error {
 	return nil
 }
 
-func (m *mover) useEnds(in *sharedlog.Membership) {
+func (m *mover) useNewFormats(in *sharedlog.Membership) {
 	if in != nil && m.mayWrite(clusterversion.StayEnds) {
 		in.WriteEnds(m.mayWrite(clusterversion.Summaries))
+	}
+	if m.mayWrite(clusterversion.Release030) {
+		m.pool.PlanDigests()
 	}
 }
 

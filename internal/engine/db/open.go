@@ -118,13 +118,16 @@ func open(ctx context.Context, r *replayer, m *manifest.Manifest, hint Position,
 	}
 	claim := chain.Current()
 	r.forgetUnlessFollowing(claim.Epoch - 1)
-	t := takeover{env: env, chain: chain, claim: claim, replayer: r, search: search}
+	lasting, end := context.WithCancel(context.Background())
+	t := takeover{env: env, chain: chain, claim: claim, replayer: r, search: search, lasting: lasting}
 	tail, err := t.runUnlessOvertaken(ctx)
 	if err != nil {
+		end()
 		r.room.close()
 		return nil, fmt.Errorf("taking over database %v: %w", id, t.explain(ctx, err))
 	}
 	d := start(r, chain, tail, lease, opts)
+	context.AfterFunc(d.ctx, end)
 	if r.waived {
 		if err := d.archiveTail(ctx); err != nil {
 			return nil, fmt.Errorf("taking over database %v: %w", id, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tool/check"
@@ -25,7 +26,9 @@ func TestWriteSharedLogBucket(t *testing.T) {
 		t.Skip("run with -write-bucket NAME")
 	}
 	inWorld(t, func(w *world) {
-		a := w.sharing(w.store.Bucket("a"), bucketTenants+1)
+		cfg := w.env("a").EnvConfig
+		cfg.Sharing = &sharedlog.Config{DigestMembers: 1}
+		a := w.openTenantsIn(db.NewEnv(cfg), bucketTenants+1)
 		tenants := a.dbs[:bucketTenants]
 		w.loadAll(tenants, "archived", 4, 4*time.Second)
 		time.Sleep(30 * time.Second)

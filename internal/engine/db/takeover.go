@@ -33,6 +33,7 @@ type takeover struct {
 	claim    *manifest.Manifest
 	replayer *replayer
 	search   *wal.EndSearch
+	lasting  context.Context // ends if the takeover fails, or else when the database stops
 }
 
 // runUnlessOvertaken gives up on seeing a later claim. That successor may
@@ -235,7 +236,7 @@ func (t takeover) endSharedLogs(ctx context.Context) (map[wal.Stay]sharedlog.Tai
 	for i, e := range t.claim.Epochs {
 		if e.Stay.Shared() {
 			group.Go(func() (err error) {
-				tails[i], err = t.env.sharedLogs.End(ctx, t.claim.DB, e.Stay)
+				tails[i], err = t.env.sharedLogs.End(ctx, t.lasting, t.claim.DB, e.Stay)
 				return err
 			})
 		}

@@ -232,6 +232,7 @@ func TestManyTenants(t *testing.T) {
 		t.Skip("it takes minutes: use -tenants -v")
 	}
 	t.Run("busy", measureCrowds)
+	t.Run("scattered", measureScattering)
 	for _, c := range fleetCases {
 		for _, logs := range []string{"own", "shared"} {
 			t.Run(c.name+"/"+logs, func(t *testing.T) {

@@ -24,6 +24,9 @@ func sharedLogPrefix(log base.DatabaseID) string { return SharedLogs + log.Strin
 // LogIndexEntry names the object by which a listing finds a shared log.
 func LogIndexEntry(log base.DatabaseID) string { return LogIndex + log.String() }
 
+// LogDigest names the copy of an ended shared log's parts.
+func LogDigest(log base.DatabaseID) string { return sharedLogPrefix(log) + "digest" }
+
 // LogManifestPrefix is the prefix of all of a shared log's manifests.
 func LogManifestPrefix(log base.DatabaseID) string { return sharedLogPrefix(log) + "manifest/" }
 
@@ -38,7 +41,7 @@ func ParseLogManifest(log base.DatabaseID, name string) (number uint64, ok bool)
 	return ^countdown, err == nil && name == LogManifest(log, ^countdown)
 }
 
-// ParseSharedLog returns the shared log that a slot, a manifest or an index entry belongs to.
+// ParseSharedLog returns the shared log that a slot, a manifest, a digest or an index entry belongs to.
 func ParseSharedLog(name string) (log base.DatabaseID, ok bool) {
 	rest, ok := strings.CutPrefix(name, LogIndex)
 	if !ok {

@@ -98,6 +98,9 @@ func (c Collector) examine(ctx context.Context, l log, m *Manifest, r *Report) e
 	}
 	deleted, err := l.slots().SweepShared(ctx)
 	r.Objects += int64(deleted)
+	if err == nil && m.Digest != nil { // at every pass, since it too may land late
+		err = l.store.Delete(ctx, []string{layout.LogDigest(l.id)})
+	}
 	if c.Watched != nil {
 		age = min(age, c.Watched(l.id))
 	}
@@ -178,7 +181,7 @@ func (c Collector) isListed(ctx context.Context, m *Manifest) (bool, error) {
 // archive its parts. That member's own collector will open it, as it does any whose writer has died.
 // A member finds no waivers in a collected log, so this waits for them in its place, unless it has waited already.
 func (c Collector) declareDead(ctx context.Context, l log, r *Report, waited bool) (*Manifest, error) {
-	read, err := l.endAndRead(ctx)
+	read, err := l.endAndRead(ctx, func(ctx context.Context, m *Manifest, _ clock.Instant) (contents, error) { return l.readEnded(ctx, m) })
 	if err != nil || read.manifest.State == Collected {
 		return read.manifest, err
 	}

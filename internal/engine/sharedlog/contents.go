@@ -29,6 +29,8 @@ type contents struct {
 	loss *loss
 	// waivers counts the segments after parts, which have been given up.
 	waivers wal.Waivers
+	// omits are the stays that parts leaves out, because it came from a digest.
+	omits []uint64
 }
 
 // read returns the contents as of m, reusing those of an earlier manifest if there are any.
@@ -69,12 +71,12 @@ func (l log) withParts(c contents, groups []wal.Group) (contents, error) {
 	return c, nil
 }
 
-// endAndRead ends the log, and returns all that is in it. If some is lost it returns
+// endAndRead ends the log, and returns what read finds in it. If some is lost it returns
 // that corruption, along with contents that have a loss if the rest can be of any use.
 //
 // The log may be collected meanwhile. Slots that we know to exist are then missing, and
 // each would be waited out as a stale 404. So this also watches for the manifest that says so.
-func (l log) endAndRead(ctx context.Context) (contents, error) {
+func (l log) endAndRead(ctx context.Context, read func(_ context.Context, _ *Manifest, seen clock.Instant) (contents, error)) (contents, error) {
 	m, err := l.listed(ctx)
 	if err != nil {
 		return contents{}, err
@@ -93,7 +95,7 @@ func (l log) endAndRead(ctx context.Context) (contents, error) {
 	var c contents
 	m, seen, err := l.end(working, m)
 	if err == nil {
-		c, err = l.readEnded(working, m)
+		c, err = read(working, m, seen)
 	}
 	stop()
 	watcher.Wait()

@@ -109,6 +109,10 @@ func (k *keeper) record(ctx context.Context, state State, progress wal.Progress)
 	next := k.manifest.next(state)
 	next.Floor, next.Parts, next.Last = progress.Floor, progress.Parts, progress.Last
 	next.Members, next.Departed = progress.Members, progress.Departed
+	next.Digest = nil
+	if state == Open && k.pool.digests.Load() {
+		next.Digest = planDigest(progress.Bytes, k.pool.DigestMembers)
+	}
 	winner, err := k.propose(ctx, k.manifest, next)
 	if err != nil || winner != next {
 		k.shared.Fence(ctx)

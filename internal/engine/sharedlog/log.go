@@ -66,7 +66,7 @@ func (l log) newestFrom(ctx context.Context, m *Manifest) *Manifest {
 // propose tries to create the manifest after previous, which is nil for the first. It
 // returns the one that has that number: next itself, or the one that it lost to.
 func (l log) propose(ctx context.Context, previous, next *Manifest) (*Manifest, error) {
-	next.Nonce, next.Written = rand.Text(), base.TimestampOf(l.clock.Wall())
+	next.Nonce, next.Written, next.ours = rand.Text(), base.TimestampOf(l.clock.Wall()), true
 	if invariants.Enabled && previous != nil {
 		invariants.Must("sharedlog", next.CheckFollows(previous))
 	}

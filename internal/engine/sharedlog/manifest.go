@@ -1,4 +1,4 @@
-// Package sharedlog runs the logs that a node's quiet databases share. This is group
+// Package sharedlog runs the logs that a node's databases share. This is group
 // commit across databases: one request to the store makes the commits of many durable.
 //
 // Package wal writes such a log's slots. This package keeps its manifests, and has
@@ -72,6 +72,10 @@ type Manifest struct {
 	Members []wal.Position `json:"members,omitempty"`
 	// Departed gives the last record of each database's stays that are over, and wholly up to the floor.
 	Departed map[base.DatabaseID]base.Seq `json:"departed,omitempty"`
+	// Digest is nil unless the node that ends the log is to write one. It needs version.Release030.
+	Digest *DigestPlan `json:"digest,omitempty"`
+
+	ours bool // this process proposed it, and did not read it
 }
 
 // next returns a manifest to follow m.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,8 @@ type Config struct {
 	Backoff time.Duration
 	// MinDatabases is how many databases a node must have open before any of them shares.
 	MinDatabases int
+	// DigestMembers is how many members a digest must serve to be worth writing.
+	DigestMembers int
 }
 
 // PaceFor returns the pace of a shared log, on a node whose databases have the given one.
@@ -50,6 +53,7 @@ func (c *Config) complete() {
 	c.StuckAfter = cmp.Or(c.StuckAfter, 30*time.Second)
 	c.Backoff = cmp.Or(c.Backoff, 30*time.Second)
 	c.MinDatabases = cmp.Or(c.MinDatabases, 3)
+	c.DigestMembers = cmp.Or(c.DigestMembers, 8)
 }
 
 // Pool runs a node's shared logs. New members join the current one; the others are those that are
@@ -67,6 +71,7 @@ type Pool struct {
 	closing chan struct{}
 	keepers sync.WaitGroup
 	turn    chan struct{} // held while a log is started
+	digests atomic.Bool
 
 	mu      sync.Mutex
 	closed  bool
@@ -94,6 +99,9 @@ func NewPool(cfg Config, store *objstore.Client, c clock.Clock, witness *wal.Wit
 	p.ctx, p.abort = context.WithCancel(context.Background())
 	return p
 }
+
+// PlanDigests lets the logs' later manifests ask for digests. Earlier builds cannot read such a manifest.
+func (p *Pool) PlanDigests() { p.digests.Store(true) }
 
 // Membership is a database's seat in a shared log, with the news that should make it move.
 type Membership struct {

@@ -2,6 +2,7 @@ package sharedlog
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,7 +35,8 @@ type readingKey struct {
 // reading is a Reader's memory of one log.
 type reading struct {
 	expiry *time.Timer
-	turn   chan struct{} // held while the rest is used
+	stays  map[uint64]bool // that End has been asked for; guarded by Reader.mu
+	turn   chan struct{}   // held while the rest is used
 	contents
 	readAt     clock.Instant
 	corruption error // what the last reading met, if that kept it from ending the log or from reading all of it
@@ -46,9 +48,11 @@ func NewReader(store *objstore.Client, c clock.Clock, witness *wal.Witness) *Rea
 }
 
 // End makes sure that a log is closed and sealed, and returns all that it holds of a stay.
-func (r *Reader) End(ctx context.Context, db base.DatabaseID, stay wal.Stay) (Tail, error) {
-	asked := r.clock.Now()
-	reading, err := r.takeTurn(ctx, readingKey{log: stay.Log, ending: true})
+// It may go on to write the log's digest in the background, until lasting ends.
+func (r *Reader) End(ctx, lasting context.Context, db base.DatabaseID, stay wal.Stay) (Tail, error) {
+	asked, key := r.clock.Now(), readingKey{log: stay.Log, ending: true}
+	s := successor{log: r.log(stay.Log), canWait: r.want(key, stay.Number), lasting: lasting}
+	reading, err := r.takeTurn(ctx, key)
 	if err != nil {
 		return Tail{}, err
 	}
@@ -56,10 +60,11 @@ func (r *Reader) End(ctx context.Context, db base.DatabaseID, stay wal.Stay) (Ta
 	// It takes half a minute to be sure of corruption, so those who were waiting share the finding.
 	// Whoever comes later, and may need what is lost, looks whether it has been put back.
 	// That goes for a segment that has been given up too.
-	needsMore := reading.manifest == nil || reading.waivers > 0 || reading.loss != nil && reading.loss.endOf(stay.Number) > 0
+	needsMore := reading.manifest == nil || slices.Contains(reading.omits, stay.Number) ||
+		reading.waivers > 0 || reading.loss != nil && reading.loss.endOf(stay.Number) > 0
 	hasFinding := reading.corruption != nil || reading.waivers > 0
 	if needsMore && (!hasFinding || asked >= reading.readAt) {
-		c, err := r.log(stay.Log).endAndRead(ctx)
+		c, err := s.endAndRead(ctx, s.read)
 		if err != nil && !base.IsCorruption(err) {
 			return Tail{}, err
 		}
@@ -69,6 +74,19 @@ func (r *Reader) End(ctx context.Context, db base.DatabaseID, stay wal.Stay) (Ta
 		return Tail{}, reading.corruption
 	}
 	return reading.tailOf(wal.Member{DB: db, Stay: stay.Number}), nil
+}
+
+// want notes that the node is taking a stay over, and returns its successor.canWait.
+func (r *Reader) want(key readingKey, stay uint64) func(*DigestPlan) bool {
+	stays := r.lookUp(key).stays
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	stays[stay] = true
+	return func(plan *DigestPlan) bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return !slices.ContainsFunc(plan.Omits, func(stay uint64) bool { return stays[stay] })
+	}
 }
 
 // Follow returns what a log held of a stay, as far as a listing showed, no more than maxAge
@@ -135,7 +153,7 @@ func (r *Reader) lookUp(key readingKey) *reading {
 	defer r.mu.Unlock()
 	found := r.readings[key]
 	if found == nil {
-		found = &reading{turn: make(chan struct{}, 1), expiry: time.AfterFunc(keepContents, func() { r.forget(key) })}
+		found = &reading{stays: make(map[uint64]bool), turn: make(chan struct{}, 1), expiry: time.AfterFunc(keepContents, func() { r.forget(key) })}
 		r.readings[key] = found
 	}
 	found.expiry.Reset(keepContents)

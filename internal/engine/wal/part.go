@@ -60,6 +60,26 @@ func DecodeParts(g Group) ([]Part, error) {
 	return parts, nil
 }
 
+// AppendParts appends parts as a list of groups, which has one unless there are no parts.
+func AppendParts(dst []byte, parts []Part) []byte {
+	if len(parts) == 0 {
+		return appendGroups(dst, nil)
+	}
+	return appendGroups(dst, []Group{groupOfParts(1, parts)})
+}
+
+// ReadParts is the inverse of AppendParts.
+func ReadParts(r *codec.Reader) (parts []Part) {
+	for _, g := range readGroups(r) {
+		more, err := DecodeParts(g)
+		if err != nil {
+			r.Fail(err)
+		}
+		parts = append(parts, more...)
+	}
+	return parts
+}
+
 // Following returns those of a member's groups that come after a commit. It is an
 // error if they do not follow on from that commit without a gap.
 func Following(groups []Group, after base.Commit) (tail []Group, _ error) {

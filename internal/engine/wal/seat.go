@@ -23,6 +23,7 @@ type Seat struct {
 
 	// These are guarded by Shared.mu.
 	isReady, vacated bool
+	bytesAboveFloor  int
 	// The member's last record that this log has taken, that the member's manifest has
 	// archived, and that is in a slot up to the floor.
 	lastSent, lastArchived, lastAtFloor base.Seq
@@ -163,6 +164,7 @@ func (s *Seat) cut() []Group {
 	}
 	s.cutBytes = groupsBytes(groups...)
 	s.carriedBytes += s.cutBytes
+	s.bytesAboveFloor += s.cutBytes
 	return groups
 }
 

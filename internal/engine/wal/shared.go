@@ -224,6 +224,7 @@ type Progress struct {
 	Last  base.Slot // the highest that has been won
 	// Members are those that are in the log, or that have parts above the floor.
 	Members []Position
+	Bytes   map[uint64]int // that each of their stays has above the floor
 	// Departed has the last record of each database that has been a member, and is not among those for that stay.
 	Departed map[base.DatabaseID]base.Seq
 	// Unarchived reports whether any member has yet to archive a part. If so, LongestWait
@@ -242,6 +243,7 @@ func (s *Shared) Advance() Progress {
 		s.floor, s.wins = s.wins[0], s.wins[1:]
 		for _, r := range s.floor.receipts {
 			r.seat.lastAtFloor = r.last
+			r.seat.bytesAboveFloor -= r.bytes
 		}
 	}
 	s.seats = slices.DeleteFunc(s.seats, func(seat *Seat) bool {
@@ -252,12 +254,13 @@ func (s *Shared) Advance() Progress {
 		return gone
 	})
 
-	p := Progress{Floor: s.floor.slot, Parts: s.floor.parts, Last: s.floor.slot, Departed: maps.Clone(s.departed)}
+	p := Progress{Floor: s.floor.slot, Parts: s.floor.parts, Last: s.floor.slot, Departed: maps.Clone(s.departed), Bytes: make(map[uint64]int)}
 	if len(s.wins) > 0 {
 		p.Last = s.wins[len(s.wins)-1].slot
 	}
 	for _, seat := range s.seats {
 		p.Members = append(p.Members, Position{Member: seat.Member, Last: seat.lastAtFloor})
+		p.Bytes[seat.Stay] = seat.bytesAboveFloor
 		p.Unarchived = p.Unarchived || seat.lastArchived < seat.lastSent
 		p.LongestWait = max(p.LongestWait, seat.waitLocked(now))
 	}

@@ -17,6 +17,8 @@ func (w *watcher) createdInLogLocked(log base.DatabaseID, name string, data []by
 	switch _, slot, isSlot := layout.ParseSlot(log, name); {
 	case kindOf(name) == "log manifest":
 		w.followLogLocked(name, data)
+	case name == layout.LogDigest(log):
+		w.world.count("shared logs: digests", 1)
 	case isSlot && wal.IsSeal(data):
 		if floor, closed := w.frozenFloors[log]; !closed || slot <= floor {
 			w.world.fail("misplaced seal: %s is not above the floor of a closed log", name)
@@ -66,7 +68,7 @@ func (w *watcher) mayDeleteFromLogLocked(log base.DatabaseID, name string, data 
 	}
 	_, slot, isSlot := layout.ParseSlot(log, name)
 	if !isSlot {
-		return name == layout.LogIndexEntry(log) && m.State == sharedlog.Collected
+		return (name == layout.LogIndexEntry(log) || name == layout.LogDigest(log)) && m.State == sharedlog.Collected
 	}
 	unarchived := func(part wal.Part) bool { return !w.archivedLocked(part) }
 	return slot <= m.Floor && (wal.IsSeal(data) || !slices.ContainsFunc(w.partsIn(name, data), unarchived))

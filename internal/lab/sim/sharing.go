@@ -42,13 +42,14 @@ func (p plan) shared(d dice) plan {
 // drawSharing is called for each process, so one database's stays seldom have the same lease or window.
 func drawSharing(d dice) *sharedlog.Config {
 	return &sharedlog.Config{
-		Lease:        oneOf(d, 300*ms, time.Second, 2*time.Second, 6*time.Second),
-		Window:       oneOf[base.Slot](d, 1, 2, 3, 8, 32),
-		Pace:         oneOf(d, wal.DefaultPace, wal.Pace{Base: 100, Max: 100, CommitsPerSegment: 1}),
-		RecordEvery:  oneOf(d, 100*ms, time.Second, 5*time.Second),
-		StuckAfter:   oneOf(d, time.Second, 5*time.Second, 30*time.Second),
-		Backoff:      oneOf(d, ms, ms, 5*time.Second),
-		MinDatabases: oneOf(d, 1, 1, 2),
+		Lease:         oneOf(d, 300*ms, time.Second, 2*time.Second, 6*time.Second),
+		Window:        oneOf[base.Slot](d, 1, 2, 3, 8, 32),
+		Pace:          oneOf(d, wal.DefaultPace, wal.Pace{Base: 100, Max: 100, CommitsPerSegment: 1}),
+		RecordEvery:   oneOf(d, 100*ms, time.Second, 5*time.Second),
+		StuckAfter:    oneOf(d, time.Second, 5*time.Second, 30*time.Second),
+		Backoff:       oneOf(d, ms, ms, 5*time.Second),
+		MinDatabases:  oneOf(d, 1, 1, 2),
+		DigestMembers: 1,
 	}
 }
 

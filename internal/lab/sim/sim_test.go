@@ -90,7 +90,7 @@ var mustHappen = []string{
 var mustHappenWithSharing = []string{
 	"moves: own to shared", "moves: shared to own", "moves: shared to shared", "claims: of a member", "claims: during a move",
 	"shared logs: floor raised", "shared logs: lost", "shared logs: retired", "shared logs: collected when open",
-	"shared logs: collected when ended", "trapped at: log manifest", "restores", "peeks",
+	"shared logs: collected when ended", "shared logs: digests", "trapped at: log manifest", "restores", "peeks",
 }
 
 func runSeed(t *testing.T, seed uint64, variant Variant) (report Report) {

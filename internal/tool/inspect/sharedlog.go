@@ -23,6 +23,21 @@ func (p printer) indexEntry(object []byte) error {
 	return err
 }
 
+func (p printer) digest(object []byte) error {
+	d, err := sharedlog.DecodeDigest(object)
+	if err != nil {
+		return err
+	}
+	p.line("digest of shared log %v, which ended at slot %d", d.Log, d.Last)
+	for _, part := range d.Parts {
+		p.line("a part of database %v, in stay %d", part.DB, part.Stay)
+		if err := p.groups([]wal.Group{part.Group}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (p printer) sharedSegment(s *wal.Segment) error {
 	p.line("segment in slot %d of shared log %v", s.Slot, s.DB)
 	p.line("builds on part %d, by way of slots %v", s.Durable, s.Trail)
