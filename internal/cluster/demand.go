@@ -67,7 +67,7 @@ func (c *Cluster) measureDemands(before map[base.DatabaseID]gauge, elapsed, used
 	var estimated time.Duration
 	for id, manager := range c.All() {
 		store := c.env.StoreFor(id).Stats()
-		g := gauge{effort: efforts[id] + time.Duration(manager.Stats().Begun)*effortPerTransaction, linkBytes: store.BytesRead + store.BytesWritten}
+		g := gauge{effort: efforts[id] + time.Duration(manager.Stats().Begun)*effortPerTransaction, linkBytes: store.BytesRead + store.BytesWritten + manager.DB().Stats().SharedBytes}
 		if last, ok := before[id]; ok && g.effort >= last.effort && g.linkBytes >= last.linkBytes {
 			g.demand, estimated = last.demand, estimated+g.effort-last.effort
 			rates[id] = [...]float64{

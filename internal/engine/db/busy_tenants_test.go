@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/lab/bench/load"
 	"github.com/varvedb/varve/internal/lab/simstore"
 )
@@ -146,9 +147,13 @@ func (c *crowd) besideBulk(clients, bytes int) string {
 
 func TestFourBusyDatabasesShareALogAtTwiceThePace(t *testing.T) {
 	inWorld(t, func(w *world) {
-		got := w.newCrowd(4, peakRate/5, saleBytes*5).run(5 * time.Second)
-		if got.sharing != 4 || got.puts < 150 || got.puts > 215 {
+		c := w.newCrowd(4, peakRate/5, saleBytes*5)
+		if got := c.run(5 * time.Second); got.sharing != 4 || got.puts < 150 || got.puts > 215 {
 			w.Error(got)
+		}
+		sent := c.node.Store.For(sharedlog.Tenant).Stats().BytesWritten
+		if share := c.busy[0].Stats().SharedBytes; share < sent/5 || share > sent/3 {
+			w.Errorf("one of the four is charged with %d of %d bytes", share, sent)
 		}
 	})
 }

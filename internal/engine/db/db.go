@@ -234,6 +234,7 @@ type Stats struct {
 	// the segments that such logs have sent since it was opened.
 	SharedLog      bool
 	SharedSegments float64
+	SharedBytes    int64 // its share of the bytes of those segments
 	Warm           bool  // what the heat map names has been loaded
 	WarmedBytes    int64 // of it, so far
 }
@@ -246,7 +247,7 @@ func (d *DB) Stats() Stats {
 		Durable: d.writer.Durable(), MemtableBytes: d.room.used.Load(),
 		Throttled: time.Duration(d.room.throttled.Load()), Leased: d.writer.Leased(), Warm: d.warmer.warm.Load(),
 		WarmedBytes: d.warmer.loadedBytes.Load(), SharedLog: d.writer.Stay().Shared(), SharedSegments: d.writer.Usage().SharedSegments,
-		Lead: d.writer.Lead(), DatedAhead: d.writer.Usage().DatedAhead,
+		Lead: d.writer.Lead(), DatedAhead: d.writer.Usage().DatedAhead, SharedBytes: d.writer.Usage().SharedBytes,
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -168,11 +168,12 @@ func (s *Seat) cut() []Group {
 	return groups
 }
 
-// charge counts the member's share of a segment that brings so many new bytes.
-func (s *Seat) charge(segmentBytes int) {
+// charge counts the member's share of a segment that brings so many new bytes, and carries so many in all.
+func (s *Seat) charge(newBytes, carriedBytes int) {
 	s.writer.mu.Lock()
 	defer s.writer.mu.Unlock()
-	s.writer.usage.SharedSegments += float64(s.cutBytes) / float64(segmentBytes)
+	s.writer.usage.SharedSegments += float64(s.cutBytes) / float64(newBytes)
+	s.writer.usage.SharedBytes += int64(s.cutBytes * carriedBytes / newBytes)
 }
 
 // acknowledge tells the member that a part is durable, which makes room for more of its queue.

@@ -151,8 +151,9 @@ func (s *Shared) cut() {
 	if len(parts) == 0 {
 		return
 	}
+	carriedBytes := groupsBytes(s.sender.pipe.groups...) + bytes
 	for _, seat := range senders {
-		seat.charge(bytes)
+		seat.charge(bytes, carriedBytes)
 	}
 	s.mu.Lock()
 	first := s.durable + base.Seq(len(s.pending)-len(parts)) + 1

@@ -112,6 +112,7 @@ type Usage struct {
 	DatedAhead     int64 // of the commits
 	// SharedSegments is its share of the segments of shared logs, each of which is divided by bytes.
 	SharedSegments float64
+	SharedBytes    int64 // and of their bytes
 	// Wait is how long its records have lately taken to become durable.
 	Wait time.Duration
 }
