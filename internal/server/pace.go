@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 )
 
@@ -24,8 +25,9 @@ func (p *Process) followPaces() {
 		for clock.Sleep(ctx, time.Second) == nil {
 			state := p.system.Last()
 			for id, manager := range p.node.All() {
-				pace := p.cfg.Options.Pace
+				var pace wal.Pace
 				if own := state.Settings(id).Pace; own > 0 {
+					pace = p.cfg.Options.Pace
 					pace.Max = float64(own)
 				}
 				manager.DB().SetPace(pace)

@@ -146,11 +146,11 @@ func (d *DB) Confirm(ctx context.Context, seq base.Seq) error {
 	return cmp.Or(d.Err(), fmt.Errorf("%w: %w", base.ErrNoLease, context.Cause(ctx)))
 }
 
-// SetPace changes the log's budget, which must be positive, from its next segment on.
-// A shared log has the node's pace, so a database with any other keeps to its own log.
+// SetPace changes the log's budget from its next segment on. The zero Pace stands for the node's.
+// A shared log has a pace of its own, so a database that has been given one keeps to its own log.
 func (d *DB) SetPace(pace wal.Pace) {
-	d.writer.SetPace(pace)
-	own := pace != d.opts.Pace
+	d.writer.SetPace(cmp.Or(pace, d.opts.Pace))
+	own := pace != wal.Pace{}
 	if d.mover.ownPace.Swap(own) != own {
 		d.mover.news.notify()
 	}

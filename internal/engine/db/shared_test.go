@@ -273,6 +273,18 @@ func TestADatabaseChangesLogsWithItsLoadAndNeverPauses(t *testing.T) {
 	})
 }
 
+func TestADatabaseThatIsGivenTheNodesPaceKeepsToItsOwnLog(t *testing.T) {
+	inWorld(t, func(w *world) {
+		d := w.sharing(w.store.Bucket("a"), 3).dbs[0]
+		d.SetPace(wal.DefaultPace)
+		time.Sleep(time.Minute)
+		w.wantShared(false, d)
+		d.SetPace(wal.Pace{})
+		time.Sleep(time.Minute)
+		w.wantShared(true, d)
+	})
+}
+
 // noArchives fails the archives of one database.
 type noArchives struct {
 	objstore.Bucket
