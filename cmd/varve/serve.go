@@ -106,7 +106,7 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	// Turn it on for a busy database whose waits are worth that, preferably for it alone, with "varve pace".
 	// Journal: journal/log-pace.md.
 	flags.Var((*paceFlag)(&options.Options.Pace), "pace", "most log `requests` a second for each database, unless \"varve pace\" has set its own; each is $13 a month")
-	flags.BoolVar(&options.SharedLog, "shared-log", true, "let the node's quiet databases write to one log, which is quicker and cheaper than one each")
+	flags.BoolVar(&options.SharedLog, "shared-log", true, "let the node's databases write to one log, which is quicker and cheaper than one each")
 	flags.UintVar(&options.RacedReads, "raced-reads", objstore.DefaultRacedReads, "most extra `requests` a second that each database may spend to shorten cache misses; each is $1 a month")
 	// Off by default: see the levels in internal/txn/hotrows.
 	flags.Var((*levelFlag)(&options.HotRows), "hot-rows", "durable (the default), locked or pipelined, for databases with no level of their own; \"varve help hot-rows\" says what each gives up")

@@ -68,7 +68,7 @@ type Config struct {
 	Options      db.Options
 	Retention    time.Duration // the default to record in a new store
 	Migrate      bool          // a store that is too old to serve. Off by default: see --migrate in cmd/varve/serve.go.
-	// SharedLog lets the node's quiet databases write to one log.
+	// SharedLog lets the node's databases write to one log.
 	// The flag is on by default: see db.EnvConfig.Sharing.
 	SharedLog bool
 	// HotRows is for the databases that have no level of their own.

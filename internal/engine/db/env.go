@@ -36,7 +36,7 @@ type EnvConfig struct {
 	Logger      *slog.Logger
 	// Version says which formats may be written. If it is nil, all may.
 	Version *clusterversion.Gate
-	// Sharing, if it is not nil, lets quiet databases share a log. The Env must then be closed.
+	// Sharing, if it is not nil, lets databases share a log. The Env must then be closed.
 	//
 	// Gain: 400 tenants with 5,000 commits/s in all, on three nodes, had a p99 of 152-153 ms for 438 PUTs a second,
 	// against 266 ms and about 2,270 with a log each (an earlier build's engine alone, on virtual time).
