@@ -5,11 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
-	"strconv"
-
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/sql/account"
@@ -28,13 +24,7 @@ func rosterOf(state *system.State) (r backup.Roster) {
 	if retention := state.Cluster.Retention; retention != 0 {
 		r.Settings = append(r.Settings, fmt.Sprintf("CALL varve.set_default_retention('%v')", retention))
 	}
-	for _, name := range slices.Sorted(maps.Keys(state.Globals)) {
-		value := state.Globals[name]
-		if _, err := strconv.ParseFloat(value, 64); err != nil {
-			value = sqlparser.String(sqlparser.NewStrVal([]byte(value)))
-		}
-		r.Settings = append(r.Settings, fmt.Sprintf("SET GLOBAL %s = %s", name, value))
-	}
+	r.Settings = append(r.Settings, describe.SetGlobals(state.Globals)...)
 	return r
 }
 

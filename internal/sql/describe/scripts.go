@@ -2,7 +2,9 @@ package describe
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -43,5 +45,17 @@ func GrantsByDatabase(accounts *account.Reader) map[string][]string {
 			all[name] = append(all[name], grantsOn(d, user)...)
 		}
 	})
+	return all
+}
+
+// SetGlobals returns the statements that would give global variables these values again.
+func SetGlobals(values map[string]string) (all []string) {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		value := values[name]
+		if _, err := strconv.ParseFloat(value, 64); err != nil {
+			value = quoteString(value)
+		}
+		all = append(all, words("SET GLOBAL", name, "=", value))
+	}
 	return all
 }
