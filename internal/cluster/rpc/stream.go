@@ -171,7 +171,7 @@ func (s bytesOf) Read(p []byte) (int, error) {
 		return 0, errHungUp
 	}
 	n, _ := s.arrived.Read(p)
-	if s.arrived.Len() == 0 && s.arrived.Cap() > keptBytes {
+	if n == len(p) && s.arrived.Len() == 0 && s.arrived.Cap() > keptBytes { // but not in the middle of a frame, whose rest would grow it again
 		s.arrived = bytes.Buffer{}
 	}
 	s.owed += n
