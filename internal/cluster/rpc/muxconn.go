@@ -293,7 +293,7 @@ func (t *muxConn) writeLoop() {
 		batch, t.queue = t.queue, batch[:0]
 		t.mu.Unlock()
 		t.room.Release(t.largeBytes.Swap(0))
-		if _, err := t.conn.tls.Write(batch); err != nil {
+		if err := t.conn.writeAtOnce(batch); err != nil {
 			return
 		}
 		if cap(batch) > keptQueueBytes {

@@ -163,7 +163,7 @@ func (n *Network) accept(listener net.Listener) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		n.workers.Go(func() { n.serve(newConn(socket, tls.Server(socket, n.cfg.Key.tls))) })
+		n.workers.Go(func() { n.serve(newConn(socket, tls.Server(&corkable{Conn: socket}, n.cfg.Key.tls))) })
 	}
 }
 
@@ -248,7 +248,7 @@ func (n *Network) dial(ctx context.Context, to, via ID, service string) (*Conn, 
 	if err != nil {
 		return nil, err
 	}
-	c := newConn(socket, tls.Client(socket, n.cfg.Key.tls))
+	c := newConn(socket, tls.Client(&corkable{Conn: socket}, n.cfg.Key.tls))
 	c.via = via
 	stop := context.AfterFunc(ctx, c.Close)
 	if err = c.SendJSON(greeting{From: n.cfg.Self, To: to, Via: via, Service: service}); err == nil {
