@@ -108,7 +108,7 @@ The new owner had no queue, so it admitted the statements that followed the data
 - A statement that had begun with no queue, or had waited, was given a whole slice for nothing. Two thousand slices are two seconds. Now one that has had no turn, or has waited for 100 ms, queues when it first yields.
 
 In virtual time, 2,000 such statements delay a heartbeat by about 2 s if either change is left out. On three real nodes sharing four cores, we twice moved a database with 900 joins waiting. Before, one move ended in a takeover, and afterwards neither did. That is one run of each.
-The work before a statement's first yield, such as planning, is still not paced. The crowd has been admitted, so none of it is refused.
+The work before a statement's first yield, such as planning, was still not paced, and none of the crowd could be refused.
 
 The same seed then left nothing in doubt in a move, but it still failed, on four cores that other tests were also using. After a takeover, some 1,200 admitted joins shared the cores for 105 s, and a move waited for them.
 Also, 417 statements had no reply in 150 s. [Both are traced below](#what-the-flooded-check-found).
@@ -132,7 +132,7 @@ A seed does not repeat the timing, so these show the causes, and the figures in 
 | 9e7de0e2, which has other new work, and a stricter checker | not counted | 1 | 0 | **3 statements in doubt in a planned move** |
 
 The last run still fails. A node fell silent for 4 s, from the moment that it opened the flooded database, on a machine with a load of about 50. No stacks were being saved, so we have no profile of it.
-We suspect the work before a statement's first yield, which is not paced, and silences a node in virtual time. It is a [known issue](../docs/known-issues.md#overload-and-waits).
+It is [traced below](#the-queue-that-never-began).
 
 ### A dump of the stacks caused the takeovers
 
@@ -182,3 +182,44 @@ It is now spared. A client cannot see whether its read had begun, so a test of t
 
 An `ADD INDEX` had once got 50001 under moves a second apart, and its message was not kept. We could not make it again, in 9,716 `ALTER`s under 1,303 moves, of which 472 could overlap.
 One way to get it is in the code, and the record showed it for drops and renames: a statement waits for its database to open, and a second move cancels the opening. That statement now starts again. We do not know that this was the case seen.
+
+## The queue that never began
+
+We suspected that planning, before a statement's first yield, had silenced the node for 4 s. But a profile of the 4 s around a takeover of the flooded database had 0.35 s of planning, in 4.2 s of CPU time.
+The silence did not come again in two runs with profiles, so the evidence is the failed run's log, and an experiment.
+
+In the log, joins that began with the silence had finished by its end. A thousand of them in a queue would each have had a few slices. So there was no queue, and Go was giving each 10 ms at a time.
+The dispatcher sleeps on a timer, and its alarm is another. We had believed that Go runs a timer's goroutine first. It does so only for the last timer that fired, and sends the others to the back.
+And those who wait for a database are let in by timers, 100 µs apart. So the dispatcher, and then its alarm, could each wait behind hundreds of joins.
+
+In the experiment, timers woke 1,500 long statements on Go's real scheduler, with four cores of a busy machine.
+
+| | the queue began after | a heartbeat was late by up to |
+|---|---|---|
+| before, 9 runs | 3.5 s or more in five, and 0.16 in four | 3.9 s |
+| statements begin the queue, 3 runs | 0.14 s | 0.18 s |
+| and wait for a turn as they wake, 15 runs | 0.14 to 0.15 s | 0.13 s |
+
+| option | verdict |
+|---|---|
+| Begin the queue whenever many statements wake | Not built. A large node's cold reads would keep a queue that it does not need. |
+| Let the waiters in more slowly | Not built. No pace suits both a lookup and a join, and they gather again behind the first cold page. |
+| **Statements begin the queue if the dispatcher is overdue** | They are running when nothing else can. They read the clock after a wait for the store, and at every 32nd yield. |
+
+The same runs showed four more faults. The figures are in virtual time, for each change by itself.
+
+| fault | change | gain |
+|---|---|---|
+| Those who shared a wait all ran until their next yield. | After a wait for the store or for a database, a statement first waits for a turn. One that is given a row lock does not, since those wake singly. | Behind 2,000, a heartbeat waited for 2 s, and now for under 0.2. |
+| The queue was never told of the wait for a database. On a busy node it counted as a used slice, so the crowd escaped probation. | It is told. | Not measured. |
+| **A prepare made the node forget that its statement was long.** So joins came in as short ones, about 100 were always running, and that held back the short lane. A one-row insert was refused for over 60 s, in three runs of three. | Only a statement that queued as long can show that it is not. | 57 of 500 lookups were served, and now all. |
+| A replay has no `Begin`, and so kept the standing of the last statement. It could be refused in mid-transaction, and the refusal would stay for the next statement, whatever that had done. | Nothing outside `Begin` and `End` is refused. | Found by reading. |
+
+Parsing, logins and the replies that follow a segment still do not queue.
+
+### What a review of the day's tests found
+
+- The checker knew that a transaction had begun only by its reads. So it excused the refusal of the flood's own second `INSERT`. It now sees writes too.
+- It dropped every step that succeeded before it judged, so it never saw the `ROLLBACK` that ends the excuse for a lost transaction's errors.
+- Turning a feed on excused 1213 for readers, and for writers that can be replayed. It no longer does.
+- With the eldest first, a pipelined follower could pass its own leader in the queue for a second row. The leader then took that row, and the follower started again. One that follows a younger transaction now takes a new place.

@@ -5,6 +5,7 @@ import "context"
 // A StallObserver hears when a call that is usually served from memory has to
 // wait for the store instead. Transactions use it to let go of rows that others
 // are queueing for. Calls may nest and may come from several goroutines.
+// StallEnded may wait for a turn on the processors, so its caller must hold nothing that others need.
 type StallObserver interface {
 	StallBegan()
 	StallEnded()

@@ -87,6 +87,16 @@ func (w *watch) StallBegan() {
 
 // StallEnded implements base.StallObserver.
 func (w *watch) StallEnded() {
+	last, yielded := w.endStall()
+	if observer := w.t.opts.Stalls; last && observer != nil {
+		observer.StallEnded() // which may wait, so the locks can still be taken
+	}
+	if last && yielded {
+		w.t.scheduler.Resume()
+	}
+}
+
+func (w *watch) endStall() (last, yielded bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.timer != nil {
@@ -95,14 +105,8 @@ func (w *watch) StallEnded() {
 	w.stalls--
 	if w.stalls > 0 {
 		w.startTimerLocked() // the store is answering
-		return
 	}
-	if w.yielded {
-		w.t.scheduler.Resume()
-	}
-	if observer := w.t.opts.Stalls; observer != nil {
-		observer.StallEnded()
-	}
+	return w.stalls == 0, w.yielded
 }
 
 func (w *watch) startTimerLocked() {

@@ -16,6 +16,8 @@ type load struct {
 	fetching chan struct{} // closed when the load turns to the store
 	done     chan struct{} // closed when the fields below are final
 
+	endStall func() // the first caller's, if it has turned to the store
+
 	abandoned bool
 	decoded   []byte
 	err       error
@@ -64,6 +66,9 @@ func (c *Cache) run(ctx context.Context, l *load, key Key, class Class, src Sour
 		}
 		c.mu.Unlock()
 		close(l.done)
+		if l.endStall != nil {
+			l.endStall() // last, since it may wait
+		}
 	}()
 	l.decoded, l.err = c.read(ctx, l, key, class, src)
 	l.abandoned = l.err != nil &&
@@ -79,7 +84,7 @@ func (c *Cache) read(ctx context.Context, l *load, key Key, class Class, src Sou
 	}
 	c.trafficOf(key.DB).store.Add(1)
 	close(l.fetching)
-	defer base.Stall(ctx)()
+	l.endStall = base.Stall(ctx)
 	stored, err := src.Fetch(ctx)
 	if err != nil {
 		return nil, err

@@ -81,6 +81,31 @@ func TestALongStatementThatWaitedForItsDatabaseCanStillBeRefused(t *testing.T) {
 	}
 }
 
+func TestAStatementThatWaitedForItsDatabaseWaitsForATurnBeforeItPlans(t *testing.T) {
+	host, start := hostWithRows(t)
+	var engine *session.Engine
+	relieve := make(chan func(), 1)
+	engine = start(watchedHost{host, func(err error) error {
+		_, end := quota.Saturate(engine.Shares())
+		relieve <- end
+		return err
+	}}, nil)
+	s, answered := rootSession(t, engine), make(chan error, 1)
+	go func() {
+		_, err := s.Query("select n from d.t where n = 1")
+		answered <- err
+	}()
+	for ; engine.Shares().Stats().Waiting == 0; time.Sleep(time.Millisecond) {
+		if len(answered) > 0 {
+			t.Fatalf("it ran without one: %v", <-answered)
+		}
+	}
+	(<-relieve)()
+	if err := <-answered; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnOverloadedNodeRunsAStatementThatAPlannedMoveCutShort(t *testing.T) {
 	host, start := hostWithRows(t)
 	far := rpctest.Listen(t)

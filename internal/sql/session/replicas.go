@@ -106,6 +106,11 @@ func (tx *txnManager) open(ctx *sql.Context, name string) (*storage.Database, er
 	case tx.main == nil && len(tx.engine.replicas.Standbys.Replicas(entry.ID)) > 0:
 		return tx.engine.replicas.Open(entry)
 	}
+	if d := tx.engine.catalog.Serving(entry); d != nil {
+		return d, nil
+	}
+	tx.waits.admission.StallBegan()
+	defer tx.waits.admission.Rejoin()
 	return tx.engine.catalog.OpenEntry(ctx, entry)
 }
 

@@ -120,3 +120,8 @@ func (w *storeWaits) StallBegan() {
 	w.trips.Add(1)
 	w.idleWaits.StallBegan()
 }
+
+func (w *storeWaits) StallEnded() {
+	w.admission.Rejoin()
+	w.tracker.StallEnded()
+}

@@ -124,7 +124,7 @@ func (c *Catalog) Open(ctx *sql.Context, name string) (*storage.Database, error)
 
 // OpenEntry returns a database, whoever may see it.
 func (c *Catalog) OpenEntry(ctx context.Context, entry system.Database) (*storage.Database, error) {
-	if d := c.serving(entry); d != nil {
+	if d := c.Serving(entry); d != nil {
 		return d, nil
 	}
 	manager, err := c.host.Open(ctx, entry.ID)
@@ -203,7 +203,8 @@ func (c *Catalog) Confirm(ctx context.Context, d *storage.Database) error {
 	return nil
 }
 
-func (c *Catalog) serving(entry system.Database) *storage.Database {
+// Serving is OpenEntry for a database that is open here, and otherwise returns nil. It never waits.
+func (c *Catalog) Serving(entry system.Database) *storage.Database {
 	if d, ok := c.open.Load(entry); ok && d.(*storage.Database).Manager().DB().Err() == nil {
 		return d.(*storage.Database)
 	}
@@ -222,7 +223,7 @@ func (c *Catalog) Opened() (all []*storage.Database) {
 func (c *Catalog) adopt(entry system.Database, manager *txn.Manager) (*storage.Database, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if d := c.serving(entry); d != nil {
+	if d := c.Serving(entry); d != nil {
 		return d, nil
 	}
 	if c.closed.Err() != nil {

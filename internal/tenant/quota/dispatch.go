@@ -31,8 +31,9 @@ const (
 
 // Dispatch shares the processors until ctx ends.
 func (s *Shares) Dispatch(ctx context.Context, m Machine) {
-	for pause, slow := reviewEvery, 0; clock.Sleep(ctx, pause) == nil; {
-		if !s.active.Swap(false) {
+	defer s.giveUpQueue()
+	for pause, slow := reviewEvery, 0; s.rest(ctx, pause) == nil; {
+		if !s.active.Swap(false) && !s.saturated.Load() {
 			pause, slow = min(2*pause, idleEvery), 0
 			continue
 		}
@@ -45,8 +46,26 @@ func (s *Shares) Dispatch(ctx context.Context, m Machine) {
 	}
 }
 
-// probe is awaitIdle for a node that has no queue. If it reports swamped, it has begun one, which must be dispatched.
-// Go runs a timer's function ahead of the goroutines that are waiting for a processor.
+func (s *Shares) rest(ctx context.Context, pause time.Duration) error {
+	s.due.Store(int64(s.now() + pause + swampedAfter))
+	return clock.Sleep(ctx, pause)
+}
+
+// queueIfOverdue is for statements, which are running when nothing else can. Go runs only the last timer that fired
+// ahead of other goroutines. So where timers wake a crowd, the dispatcher and its alarm would each wait for seconds.
+func (s *Shares) queueIfOverdue() {
+	due := s.due.Load()
+	if due == 0 || s.saturated.Load() || s.now() <= time.Duration(due) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.due.Load() == due {
+		s.saturated.Store(true)
+	}
+}
+
+// probe is awaitIdle for a node that has no queue. If it reports swamped, one has begun, which must be dispatched.
 func (s *Shares) probe(m Machine) (waited time.Duration, swamped bool) {
 	rung := make(chan struct{})
 	alarm := time.AfterFunc(swampedAfter, func() {
@@ -54,11 +73,10 @@ func (s *Shares) probe(m Machine) (waited time.Duration, swamped bool) {
 		close(rung)
 	})
 	waited = s.awaitIdle(m)
-	if alarm.Stop() {
-		return waited, false
+	if !alarm.Stop() {
+		<-rung
 	}
-	<-rung
-	return waited, true
+	return waited, s.saturated.Load()
 }
 
 // awaitIdle returns how long it has waited.
@@ -112,6 +130,7 @@ func (s *Shares) beginQueue() {
 func (s *Shares) giveUpQueue() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.due.Store(0)
 	s.saturated.Store(false)
 	for s.queue.waiting > 0 {
 		s.callNextLocked(s.now(), 0)

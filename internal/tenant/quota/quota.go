@@ -39,6 +39,9 @@ type Shares struct {
 	saturated atomic.Bool // changes under mu
 	active    atomic.Bool // a statement has run since the dispatcher last looked
 
+	// due is when the dispatcher's next probe should have returned, or zero.
+	due atomic.Int64
+
 	mu       sync.Mutex
 	tenants  map[string]*tenant
 	queue    queue
@@ -90,6 +93,7 @@ type Seat struct {
 // NewSeat returns a seat with the tenant "". End it with Close.
 func (s *Shares) NewSeat() *Seat {
 	seat := &Seat{shares: s}
+	seat.yields.Store(ended)
 	seat.Move("")
 	return seat
 }

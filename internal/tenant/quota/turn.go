@@ -18,6 +18,10 @@ const (
 	// fewer than earlyYields times, is on probation: if it proves long, it queues as a new transaction again.
 	earlyYields = 16
 	spared      = earlyYields + 1
+	// ended is for whatever runs outside Begin and End, such as a replay. It is never refused.
+	ended = spared + 1
+	// yieldsPerLook spares most calls of Yield a reading of the clock.
+	yieldsPerLook = 32
 	// longBacklog is about as many short statements as a round takes.
 	longBacklog = 16
 )
@@ -46,8 +50,9 @@ type usage struct {
 	stalledAt atomic.Int64 // when its present wait began, or zero
 	hasTurn   atomic.Bool  // not if it began before the processors were saturated, or has since had a long stall
 
-	yields  atomic.Int32 // its calls of Yield, up to earlyYields, or else spared
-	refused atomic.Bool  // after it had begun
+	yields  atomic.Int32  // its calls of Yield, up to earlyYields, or else spared or ended
+	calls   atomic.Uint32 // of Yield, by all its statements
+	refused atomic.Bool   // after it had begun
 
 	backlogged bool
 
@@ -85,7 +90,11 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 		s.beginSlice(now)
 		return nil
 	}
-	return s.waitAndUnlock(ctx, lane, now)
+	err := s.waitAndUnlock(ctx, lane, now)
+	if err != nil {
+		s.yields.Store(ended)
+	}
+	return err
 }
 
 // Backlogged reports whether many of the tenant's statements were waiting when the last one began. Its client then gains
@@ -93,7 +102,11 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 func (s *Seat) Backlogged() bool { return s.backlogged && s.shares.saturated.Load() }
 
 // Spare says that the running statement is about to have an effect, and so may no longer be refused.
-func (s *Seat) Spare() { s.yields.Store(spared) }
+func (s *Seat) Spare() {
+	if s.yields.Load() < spared {
+		s.yields.Store(spared)
+	}
+}
 
 // hasRoom is nearly the whole cost of a statement while the processors are not saturated.
 func (s *Shares) hasRoom() bool {
@@ -113,6 +126,9 @@ func (s *Seat) Yield(ctx context.Context) error {
 		return ErrOverloaded
 	}
 	all := s.shares
+	if s.calls.Add(1)%yieldsPerLook == 0 {
+		all.queueIfOverdue()
+	}
 	if all.hasRoom() {
 		return nil
 	}
@@ -137,16 +153,18 @@ func (s *Seat) Yield(ctx context.Context) error {
 	return err
 }
 
+func (s *Seat) beginProbationLocked() { s.probation = s.probation || s.yields.Load() < earlyYields }
+
 func (s *Seat) nextLaneLocked(hadTurn bool) lane {
 	if !hadTurn {
-		s.probation = s.probation || s.yields.Load() < earlyYields
+		s.beginProbationLocked()
 		return admitted
 	}
 	s.slices++
 	if s.slices == longSlices {
 		s.tenant.noteLong(s.shape)
 	}
-	if s.slices == longSlices+1 && s.probation && s.yields.Load() != spared && s.tenant.crowded() {
+	if s.slices == longSlices+1 && s.probation && s.yields.Load() < spared && s.tenant.crowded() {
 		s.foreseen = true
 		return newLong
 	}
@@ -201,6 +219,7 @@ func (s *Seat) resume(now time.Duration) {
 
 // End ends the statement. It returns ErrOverloaded if Yield has, and the statement must then fail with that.
 func (s *Seat) End() error {
+	s.yields.Store(ended)
 	if !s.timed.Load() {
 		return nil
 	}
@@ -209,7 +228,7 @@ func (s *Seat) End() error {
 	now := s.shares.now()
 	s.shares.mu.Lock()
 	defer s.shares.mu.Unlock()
-	if s.slices < longSlices {
+	if s.foreseen && s.slices < longSlices { // others, such as its prepare, prove nothing
 		delete(s.tenant.longShapes, s.shape)
 	}
 	s.chargeLocked(now)
@@ -245,6 +264,33 @@ func (s *Seat) StallEnded() {
 		s.hasTurn.Store(false)
 	}
 	s.resume(now)
+}
+
+// Rejoin is StallEnded after a wait that thousands may have shared, as for a page or for a database to open. They all
+// wake at once, and whatever they did before their next Yield would keep heartbeats waiting. So each first waits for
+// a turn, if the processors are saturated. Hold no mutex.
+func (s *Seat) Rejoin() {
+	all, began := s.shares, time.Duration(s.stalledAt.Load())
+	s.StallEnded()
+	all.queueIfOverdue()
+	if s.yields.Load() == ended || all.hasRoom() {
+		return
+	}
+	now, hadTurn := all.now(), s.hasTurn.Load()
+	if hadTurn && (began == 0 || now-began < slice) { // no crowd has had time to gather
+		return
+	}
+	all.mu.Lock()
+	if s.tenant == nil {
+		all.mu.Unlock()
+		return
+	}
+	if hadTurn {
+		defer s.ran.Store(s.ran.Load()) // or a scan of cold pages would never prove long
+	} else {
+		s.beginProbationLocked()
+	}
+	s.waitAndUnlock(context.Background(), admitted, now) // which cannot fail
 }
 
 // chargeLocked stops timing the statement, and makes its tenant pay.
