@@ -244,6 +244,10 @@ func (t *Table) joinChainLocked(h *hold) {
 	h.follows, o.links = true, append(o.links, h)
 	o.followed.Store(true)
 	t.stats.Follows++
+	if o.ticket < h.leader().owner.ticket { // it would pass its leader in the next queue, only to have that lock taken
+		t.tickets++
+		o.ticket = t.tickets
+	}
 
 	// A new leader may be waiting already for a lock of o's, or of its followers'.
 	var waits []*waiter

@@ -42,3 +42,23 @@ func TestACrowdThatLocksTwoRowsEachFormsNoConvoy(t *testing.T) {
 		}
 	})
 }
+
+// The leader would take the row from it, and so make it start again.
+func TestAnElderDoesNotPassItsOwnLeader(t *testing.T) {
+	scenario(t, "in the queue for a second row", func(t *testing.T, elder, leader, other client) {
+		following := exclusive("a")
+		following.Follows = true
+		elder.asks(exclusive("z"), nil)
+		other.asks(firm("b"), nil)
+		leader.asks(exclusive("a"), nil)
+		leader.Retire(span("a"), nil, false)
+		leader.asks(exclusive("b"), errWaiting)
+		elder.asks(following, nil)
+		elder.asks(exclusive("b"), errWaiting)
+		other.Release(Firm)
+		leader.sees(nil)
+		elder.sees(errWaiting)
+		leader.Release(Firm)
+		elder.sees(nil)
+	})
+}

@@ -134,7 +134,7 @@ type Owner struct {
 	waiting    *waiter
 	childWaits []*waiter
 	stalls     int
-	// ticket is its place in every queue, for as long as it holds a lock. If it went to the back of each, its own
+	// ticket is its place in every queue, while it holds a lock and follows nobody younger. If it went to the back of each, its own
 	// locks' queues would stand still meanwhile, and waits would multiply along every chain: see journal/overload.md.
 	ticket uint64
 
