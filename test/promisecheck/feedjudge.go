@@ -5,9 +5,10 @@ import (
 	"strings"
 )
 
-// openAsItsFeedBegan says whether a transaction may have written without noting its rows, and so must be replayed or fail.
+// openAsItsFeedBegan says whether a transaction may have written without noting its rows, and may be one that cannot be replayed.
 func (v *verdict) openAsItsFeedBegan(e *Entry) bool {
-	return slices.ContainsFunc(v.all, func(on *Entry) bool {
+	safe := slices.Contains([]string{"long reader", "increment", "row mutex", "huge statement"}, e.Kind)
+	return !safe && slices.ContainsFunc(v.all, func(on *Entry) bool {
 		return on.Kind == "turned on" && on.DB == e.DB && e.Start < on.End && e.End > on.Start
 	})
 }

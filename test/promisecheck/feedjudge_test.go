@@ -44,3 +44,14 @@ func TestTheJudgeNoticesAFalseFeed(t *testing.T) {
 		}
 	}
 }
+
+func TestTurningAFeedOnExcusesOnlyAWriterThatCannotBeReplayed(t *testing.T) {
+	for kind, excused := range map[string]bool{"LOAD DATA": true, "increment": false, "long reader": false} {
+		v := judge(nil)
+		v.all = []*Entry{{Type: "feed", Kind: "turned on", DB: work, Start: 2, End: 3}}
+		v.conflict(&Entry{Kind: kind, DB: work, Start: 1, End: 4}, Step{Code: 1213})
+		if excused != (len(v.broken) == 0) {
+			t.Errorf("%s: the judge found %v", kind, v.broken)
+		}
+	}
+}

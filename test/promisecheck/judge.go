@@ -34,9 +34,22 @@ func load(path string) (all []*Entry) {
 		if in.Decode(e) != nil {
 			return all
 		}
-		e.Steps = slices.Clone(slices.DeleteFunc(e.Steps, func(s Step) bool { return s.Code == 0 }))
-		all = append(all, e)
+		all = append(all, e.withOnlyFailures())
 	}
+}
+
+func (e *Entry) withOnlyFailures() *Entry {
+	steps := e.Steps
+	e.Steps = nil
+	for _, s := range steps {
+		if s.Code != 0 {
+			e.Steps = append(e.Steps, s)
+		}
+	}
+	if e.Steps != nil {
+		e.succeeded = slices.DeleteFunc(steps, func(s Step) bool { return s.Code != 0 })
+	}
+	return e
 }
 
 type verdict struct {

@@ -31,8 +31,8 @@ func (s *session) noteLoss(q string, err error) {
 
 // repeatsLoss says whether a statement was refused for a loss that its client had been told of. Such an error comes at once.
 func repeatsLoss(e *Entry, s Step) bool {
-	acknowledged := slices.ContainsFunc(e.Steps, func(a Step) bool {
-		return a.Start >= e.Lost && a.End <= s.Start && a.Code == 0 && acknowledgement.MatchString(a.SQL)
+	acknowledged := slices.ContainsFunc(e.succeeded, func(a Step) bool {
+		return a.Start >= e.Lost && a.End <= s.Start && acknowledgement.MatchString(a.SQL)
 	})
 	// Only a loss that was itself in doubt may be repeated so.
 	wasInDoubt := slices.ContainsFunc(e.Steps, func(a Step) bool { return a.End == e.Lost && a.Code == 50002 })

@@ -63,7 +63,7 @@ func TestAKnownLossExcusesNoNewDoubtAndNothingAfterItsRollback(t *testing.T) {
 		{[]Step{{"COMMIT", 1, 2, "", 50002}}, 50002, true},
 	} {
 		last := Step{"COMMIT", 5, 6, "", c.code}
-		if got := repeatsLoss(&Entry{Lost: loss.End, Steps: append(c.before, last)}, last); got != c.repeats {
+		if got := repeatsLoss((&Entry{Lost: loss.End, Steps: append(c.before, last)}).withOnlyFailures(), last); got != c.repeats {
 			t.Errorf("%v: got %v", c, got)
 		}
 	}

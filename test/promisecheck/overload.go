@@ -30,14 +30,36 @@ func (w *worker) flood() {
 
 var neverRefused = regexp.MustCompile(`^(BEGIN$|COMMIT|ROLLBACK|ALTER|CREATE|DROP|RENAME|TRUNCATE|USE|KILL|SELECT 1$|CALL varve)`)
 
+var (
+	opens    = regexp.MustCompile(`^(BEGIN|START TRANSACTION[A-Z ]*)$`)
+	usesRows = regexp.MustCompile(`^(INSERT|UPDATE|DELETE|REPLACE|SELECT .* FOR (UPDATE|SHARE))[^;]*$`)
+)
+
+// usedRowsBefore says whether a statement's transaction had written or locked, which leaves no Read in the record.
+func usedRowsBefore(e *Entry, s Step) (used bool) {
+	open := false
+	for _, earlier := range e.succeeded {
+		switch {
+		case earlier.Start >= s.Start:
+		case earlier.SQL == "COMMIT", earlier.SQL == "ROLLBACK":
+			open, used = false, false
+		case opens.MatchString(earlier.SQL):
+			open, used = true, false
+		case open && usesRows.MatchString(earlier.SQL):
+			used = true
+		}
+	}
+	return used && s == e.Steps[0] // or an earlier error may have ended it
+}
+
 // refusal judges a refusal for overload by docs/cluster.md. That it had no effect is judged as for any other.
 func (v *verdict) refusal(e *Entry, s Step) {
 	v.counts["refusals for overload"]++
 	const rule = "an overloaded node refuses only "
 	switch {
-	case s.Code != 50001, neverRefused.MatchString(s.SQL), e.Type == "txn" && e.Kind != "branch" && slices.ContainsFunc(e.Reads, func(r Read) bool { return r.Sent < s.Start }):
+	case s.Code != 50001, neverRefused.MatchString(s.SQL), usedRowsBefore(e, s), e.Type == "txn" && e.Kind != "branch" && slices.ContainsFunc(e.Reads, func(r Read) bool { return r.Sent < s.Start }):
 		v.fail(rule+"new transactions", e, "%s: %s", s.SQL, s.Reply)
-	case e.Type == "txn" && e.Kind != "branch" && e.DB != "main" && e.DB != work:
+	case (e.Type == "txn" || e.Type == "batch") && e.Kind != "branch" && e.DB != "main" && e.DB != work:
 		v.fail(rule+"large pools", e, "%s: %s", s.SQL, s.Reply)
 	}
 }

@@ -22,3 +22,15 @@ func TestAFloodExcusesOnlyTheRefusalOfANewTransactionInALargePool(t *testing.T) 
 		}
 	}
 }
+
+func TestAFloodDoesNotExcuseTheRefusalOfASecondWrite(t *testing.T) {
+	begin, insert := Step{SQL: "BEGIN"}, Step{SQL: "INSERT INTO marks"}
+	refusal := Step{insert.SQL, 2, 3, "Error: the node is overloaded", 50001}
+	for excused, steps := range map[bool][]Step{true: {begin, refusal}, false: {begin, insert, refusal}} {
+		v := judge([]*Entry{{Type: "flood"}})
+		v.errors((&Entry{Type: "batch", DB: work, Steps: steps}).withOnlyFailures())
+		if excused != (len(v.broken) == 0) {
+			t.Errorf("%v: the judge found %v", steps, v.broken)
+		}
+	}
+}

@@ -53,6 +53,8 @@ type Entry struct {
 	Got        string   `json:",omitempty"`
 	Want       []string `json:",omitempty"`
 	Steps      []Step   `json:",omitempty"`
+
+	succeeded []Step // those that the judge has taken out of Steps, if any failed
 }
 
 // A Read is a key's version, and the transaction that the row names as its writer (0 if it names none).
