@@ -31,7 +31,8 @@ The old default lacked the mode, and has been copied. Each copy needs to keep it
 | copy | how |
 |---|---|
 | A trigger or a procedure | New ones are stored with `exactMode`. One without it gains the name when it is read, so new dumps have it too. |
-| A session forwarded by 0.2.0 | The same, by a field of the message. Towards 0.2.0 nothing is needed: its own default has the same effect. |
+| A session forwarded by 0.2.0 | At first the same, but the promise checker saw `@@sql_mode` change under its clients. Now the text stays, and only the mode in force has the name. |
+| A `SET` that ran on an owner of 0.2.0 | Taken as it is. That owner is sent even the default, so a mode made from `@@sql_mode` has the name already. Only its own default is respelled, since `SET sql_mode = DEFAULT` gives that. To guess from a mode's other names whether it came from the default would have stored NULL for some. |
 | An unfinished `ALTER TABLE` | Its digest includes the mode. I had missed this, and the test of old buckets caught it. The default is digested in its old spelling. |
 | A dump made by 0.2.0 | It cannot be told from a chosen mode. Its routines store NULL, and did so in MySQL 8.4 when we loaded the same dump there. A new dump, or the old one with the mode added, gave 1365 in both. The manual gives those steps. |
 

@@ -203,7 +203,7 @@ A model made these runs, on four cores of a busy machine. It had written none of
 | aa708ecb | 4418304 | `varve verify --rate 5000` | 13 | 142,196 | nothing |
 | aa708ecb | 4418305 | `-overload 4000`, two feeds; no move was drawn | 4 | 28,536 | nothing, in 257,596 refusals |
 | aa708ecb | 4418306 | roll from 0a20bc70, with two steps back, then four feeds | 13 | 49,901 | 110 cases while an old node ran |
-| **9e7de0e2** | 9152707 | `-overload 4000` | 5 | 32,304 | **3 statements in doubt in a planned move**, which is a known issue |
+| **9e7de0e2** | 9152707 | `-overload 4000` | 5 | 32,304 | **3 statements in doubt in a planned move**, [since traced](overload.md#the-queue-that-never-began) |
 
 A first try of seed 4418301 crashed the checker, whose reader did not know `DECIMAL`. In the floods, service took up to 41 s to return after a fault, of the 60 that are allowed.
 
@@ -225,4 +225,4 @@ Turning a feed on fails an open writer that cannot be replayed. That is by desig
 
 - **The careless client, always through an old node:** 119 and 3 cases, with 13 and 1 acknowledged commits that lost a write, and one `AS OF` that saw such a half.
 - **A failed `CALL` that was undone whole:** 473 and 87. Of these, 25 came through a new node, and the logs show an old owner each time.
-- **`sql_mode` gained a flag:** 9 and 20. Of these, 25 were sessions of a new node, so it is now a known issue. To leave such a mode alone would lose the flag from `SET sql_mode = DEFAULT` on an old owner.
+- **`sql_mode` gained a flag:** 9 and 20. Of these, 25 were sessions of a new node, and it has [since been fixed](accepted-settings.md#division-by-zero).

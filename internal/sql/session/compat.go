@@ -21,6 +21,9 @@ func isPreviousRelease(node rpc.ID) bool { return !node.Supports(version.Release
 // forgetsLosses reports whether the client's node would let the rest of a transaction commit after the error of a plain SELECT.
 func (c *core) forgetsLosses() bool { return c.origin != "" && isPreviousRelease(c.origin) }
 
+// ShownVariable implements expr.AccountVariables.
+func (s *Session) ShownVariable(name string) any { return s.vars.Shown(name) }
+
 // These stand for a statement that the node with the transaction has not seen. The first always fails in a
 // transaction, and the second is empty. Neither changes anything but ROW_COUNT() and the warnings.
 const failingStandIn, succeedingStandIn = "set transaction isolation level serializable", "/* */"
@@ -29,6 +32,7 @@ const failingStandIn, succeedingStandIn = "set transaction isolation level seria
 // may answer OK and ignore a part. It also does the work of forward.Request.RowCount, which is -1 or 0.
 func (r *router) prepareForPreviousRelease(ctx context.Context, req *request) error {
 	s := r.local
+	s.vars.ExportToPreviousRelease()
 	if s.tx.moment != 0 {
 		s.released = true // see atMoment
 		return sqlerr.Unsupported.New("A dump cannot go on with its snapshot on node %s, until that is upgraded", r.remote.link.Peer().Address())

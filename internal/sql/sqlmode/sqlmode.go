@@ -14,7 +14,10 @@ import (
 const NoZeroDate = "NO_ZERO_DATE"
 
 // Default is MySQL's, but for NoZeroDate.
-const Default = "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION,NO_ZERO_IN_DATE,ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES"
+const Default = sql.ErrorForDivisionByZero + "," + EarlierDefault
+
+// EarlierDefault is how release 0.2.0 spelled the same.
+const EarlierDefault = "NO_ENGINE_SUBSTITUTION,NO_ZERO_IN_DATE,ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES"
 
 // combinations are the names that stand for several.
 var combinations = map[string][]string{
@@ -39,7 +42,7 @@ func FromEarlier(mode string) string {
 // AsEarlier gives the default as release 0.2.0 spelled it. Different modes give different texts.
 func AsEarlier(mode string) string {
 	if mode == Default {
-		return strings.TrimPrefix(mode, sql.ErrorForDivisionByZero+",")
+		return EarlierDefault
 	} else if strings.Contains(mode, sql.NoEngineSubstitution) && !strings.Contains(mode, sql.ErrorForDivisionByZero) {
 		return mode + " alone" // which that release could not say
 	}

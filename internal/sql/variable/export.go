@@ -51,7 +51,7 @@ type portable struct {
 	Type             string
 	Value            any
 	AsText           bool // Value is as a client would get it, except that a DECIMAL has all its places
-	ExactMode        bool // an sql_mode means what it does in MySQL; release 0.2.0 does not say so
+	ExactMode        bool // an sql_mode is not from release 0.2.0: see compat.go
 }
 
 var sqlModeName = System(sql.SqlModeSessionVar)
@@ -172,8 +172,8 @@ func (s *Set) importOne(ctx context.Context, p portable) (err error) {
 		return nil
 	}
 	to := Value{v: p.Value}
-	if mode, isText := p.Value.(string); isText && x == sqlModeName && !p.ExactMode {
-		to.v = sqlmode.FromEarlier(mode)
+	if x == sqlModeName && !p.ExactMode && !s.ofPreviousRelease && p.Value == sqlmode.EarlierDefault {
+		to.v = sqlmode.Default
 	}
 	if !x.system {
 		to.t = typeNamed(p)

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlmode"
 )
 
 // An earlier build stops at a statement that it cannot parse, and is not sent the rest again.
@@ -39,25 +40,47 @@ func TestAStatementThatAnOlderNodeCannotParseCostsItNoVariable(t *testing.T) {
 	}
 }
 
-func TestAModeKeepsItsMeaningOnAnotherNode(t *testing.T) {
+func newExportedSet(t *testing.T) *Set {
 	Define()
+	base := sql.NewBaseSession()
+	s := NewSet(Config{Base: base, Context: sql.NewContext(t.Context(), sql.WithSession(base)), Exported: true, OnChange: func() {}})
+	s.Start(sql.Collation_Unspecified)
+	return s
+}
+
+func TestAModeKeepsItsTextAndItsMeaningOnAnotherNode(t *testing.T) {
 	const chosen = "NO_ENGINE_SUBSTITUTION,STRICT_TRANS_TABLES"
-	newSet := func() *Set {
-		base := sql.NewBaseSession()
-		s := NewSet(Config{Base: base, Context: sql.NewContext(t.Context(), sql.WithSession(base)), Exported: true, OnChange: func() {}})
-		s.Start(sql.Collation_Unspecified)
-		return s
-	}
-	sender := newSet()
-	if err := sender.Put(sqlModeName, Value{v: chosen}); err != nil {
-		t.Fatal(err)
-	}
-	for want, p := range map[string]portable{
-		chosen:                                 sender.portable(sqlModeName),
-		"ERROR_FOR_DIVISION_BY_ZERO," + chosen: {Name: "sql_mode", System: true, Value: chosen}, // from release 0.2.0
+	for _, c := range []struct {
+		previousFront        bool
+		sent, shown, inForce string
+		exact                bool
+	}{
+		{false, chosen, chosen, chosen, true},
+		{false, sqlmode.EarlierDefault, sqlmode.EarlierDefault, sqlmode.EarlierDefault, true},
+		{false, chosen, chosen, chosen, false}, // its SET ran on an owner of release 0.2.0
+		{false, sqlmode.EarlierDefault, sqlmode.Default, sqlmode.Default, false},
+		{true, chosen, chosen, "ERROR_FOR_DIVISION_BY_ZERO," + chosen, false},
+		{true, sqlmode.EarlierDefault, sqlmode.EarlierDefault, sqlmode.Default, false},
 	} {
-		if s := newSet(); s.importOne(t.Context(), p) != nil || s.Get(sqlModeName).v != want {
-			t.Errorf("%+v became %v", p, s.Get(sqlModeName).v)
+		s, sender := newExportedSet(t), newExportedSet(t)
+		if c.previousFront {
+			s.ServePreviousRelease()
 		}
+		sender.Put(sqlModeName, Value{v: c.sent})
+		p := sender.portable(sqlModeName)
+		p.ExactMode = p.ExactMode && c.exact
+		err := s.importOne(t.Context(), p)
+		if inForce, _ := s.GetSystem(s.ctx, "sql_mode"); err != nil || inForce != c.inForce || s.portable(sqlModeName).Value != c.shown {
+			t.Errorf("%+v: it is %v, and acts as %v (%v)", c, s.Get(sqlModeName).v, inForce, err)
+		}
+	}
+}
+
+func TestThePreviousReleaseIsSentEvenTheDefaultMode(t *testing.T) {
+	s := newExportedSet(t)
+	s.ExportAllNext()
+	s.ExportToPreviousRelease()
+	if !bytes.Contains(s.Export(), []byte(sqlmode.Default)) {
+		t.Error("it was not sent")
 	}
 }

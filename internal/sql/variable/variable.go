@@ -54,6 +54,8 @@ type Set struct {
 
 	exported bool
 	changes  changes
+
+	ofPreviousRelease bool // see compat.go
 }
 
 // NewSet returns a set on which Start must be called, once its session can be reached through cfg.Context.
@@ -103,10 +105,10 @@ func (v Value) Bytes() int64 { return expr.ValueBytes(v.v) }
 
 // Get returns a variable's value.
 func (s *Set) Get(x Name) (current Value) {
-	if x.system {
-		current.v, _ = s.GetSystem(s.ctx, x.name)
-	} else {
+	if !x.system {
 		current.t, current.v, _ = s.base.GetUserVariable(s.ctx, x.name)
+	} else if current.v = s.Shown(x.name); current.v == nil {
+		current.v, _ = s.GetSystem(s.ctx, x.name)
 	}
 	return current
 }
