@@ -89,12 +89,12 @@ func (n *node) wake(first func(), then time.Duration) {
 // They plan, which no Yield interrupts, as soon as they wake.
 func TestACrowdThatWakesAtOnceDoesNotSilenceTheNode(t *testing.T) {
 	for name, c := range map[string]struct {
-		others int
-		wait   time.Duration
+		others      int
+		wait, limit time.Duration
 	}{
-		"an idle node opens their database": {0, time.Second},
-		"a busy node opens it":              {10, time.Second},
-		"a busy node fetches their page":    {10, longStall / 2},
+		"an idle node opens their database": {0, time.Second, 200 * ms},
+		"a busy node opens it":              {10, time.Second, 20 * ms},
+		"a busy node fetches their page":    {10, longStall / 2, 20 * ms},
 	} {
 		simulate(t, func(n *node) {
 			n.traffic("other", 0, slice).loop(c.others, 5*time.Second)
@@ -115,7 +115,7 @@ func TestACrowdThatWakesAtOnceDoesNotSilenceTheNode(t *testing.T) {
 				time.Sleep(slice)
 				began := time.Now()
 				n.compute(0)
-				if waited := time.Since(began); waited > 200*ms {
+				if waited := time.Since(began); waited > c.limit {
 					n.Errorf("%s: a heartbeat waited for %v", name, waited)
 				}
 			}
