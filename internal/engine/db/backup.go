@@ -93,7 +93,7 @@ func (d *DB) BackupLag() (lag time.Duration) {
 		if since, ok := d.backedUp.Load(pin.For); ok {
 			pin.Since = max(pin.Since, since.(base.Timestamp))
 		}
-		if pin.Following && pin.Since < d.Last().Time {
+		if pin.Lags(d.Last(), base.TimestampOf(d.Wall())) {
 			// A first copy counts from when it began.
 			lag = max(lag, d.Wall().Sub(cmp.Or(pin.Since, base.TimestampOf(pin.Expires.Time().Add(-backup.PinLife))).Time()))
 		}

@@ -16,6 +16,11 @@ type BackupPin struct {
 	Following bool `json:"following,omitempty"`
 }
 
+// Lags reports whether, at the time now, the backup is meant to keep up and lacks a commit.
+func (p BackupPin) Lags(last base.Commit, now base.Timestamp) bool {
+	return p.Following && p.Since < last.Time && now < p.Expires
+}
+
 // MaxBackups keeps their pins under about 2 KB.
 const MaxBackups = 16
 

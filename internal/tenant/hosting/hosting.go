@@ -228,6 +228,7 @@ func (d *database) prepareRelease() error {
 }
 
 // releaseWhenIdle uses a timer, not a goroutine, until stop is called.
+// A database whose backup lags is not idle: closing it would end the alert.
 func (d *database) releaseWhenIdle(after time.Duration) (stop func() bool) {
 	var timer *time.Timer
 	var begun uint64
@@ -236,7 +237,7 @@ func (d *database) releaseWhenIdle(after time.Duration) (stop func() bool) {
 	timer = time.AfterFunc(after, func() {
 		<-started
 		now := d.manager.Stats()
-		idle := now.Begun == begun && now.Ended == begun && !d.manager.DB().InMaintenance()
+		idle := now.Begun == begun && now.Ended == begun && !d.manager.DB().InMaintenance() && d.manager.DB().BackupLag() == 0
 		if idle || d.manager.DB().Err() != nil {
 			d.release()
 		} else {

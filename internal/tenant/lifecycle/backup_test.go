@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/tenant/hosting"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -90,6 +91,31 @@ func TestOnlyAFollowingBackupThatLacksACommitLags(t *testing.T) {
 		r.backUp("shop", false)
 		r.touch("shop")
 		expect("once it no longer follows", 0, 0)
+	})
+}
+
+func TestTheLagOfADeadFollowerOutlastsIdlenessAndARestart(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		id := r.create("shop").ID()
+		r.backUp("shop", true)
+		time.Sleep(time.Second)
+		r.touch("shop")
+		r.stop()
+
+		node := hosting.New(hosting.Config{Env: r.Env, IdleAfter: time.Minute})
+		names := system.NewCache(system.Local{Opener: node}, r.Env.Clock)
+		restarted := &rig{node: node, Manager: lifecycle.Start(lifecycle.Config{Env: r.Env, Host: node, System: names, Retention: system.DefaultRetention})}
+		defer restarted.stop()
+		for range 3 {
+			time.Sleep(time.Hour)
+			if opened := node.Opened(id); opened == nil || opened.DB().BackupLag() < time.Hour {
+				r.t.Fatal("no node reports the lag")
+			}
+		}
+		time.Sleep(backup.PinLife)
+		if opened := node.Opened(id); opened != nil && opened.DB().BackupLag() > 0 {
+			r.t.Error("a pin that has expired keeps the database open")
+		}
 	})
 }
 
