@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"database/sql"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"io/fs"
@@ -209,6 +210,92 @@ func TestRecoveryFromAReplicatedBucketSaysWhatWasLost(t *testing.T) {
 	target.varve(0, `is lost, since it needs \S+/blob/.*accounts are ready`, "recover", "--all", "--from", "file://"+dir)
 	expectPhotos(t, target.root, "shop.photo", "fern")
 	target.commit("DROP USER clerk")
+}
+
+func TestRecoveryIntoAPopulatedClusterOpensNoTenantToAnother(t *testing.T) {
+	t.Parallel()
+	east, west, url := startSite(t), startSite(t), "file://"+t.TempDir()
+	for name, s := range map[string]site{"east": east, "west": west} {
+		for _, database := range []string{"shop", name} {
+			s.commit("CREATE DATABASE "+database, "CREATE TABLE "+database+photoTable, addPhoto(database, name))
+		}
+		s.commit(strings.Split(strings.ReplaceAll("CREATE ROLE reader;CREATE USER X_app, X_member, X_auditor;GRANT SELECT ON X.* TO reader, X_app;"+
+			"GRANT SELECT ON shop.* TO X_app;GRANT SELECT ON shop.photo TO X_member;GRANT reader TO X_member;GRANT SELECT ON *.* TO X_auditor", "X", name), ";")...)
+	}
+	east.varve(0, "", "backup", "--all", "--to", url)
+	west.varve(0, "shop exists here", "recover", "--all", "--from", url)
+	west.varve(0, "east exists here", "recover", "--all", "--from", url)
+	const denied = "Error 1044"
+	for _, c := range [][3]string{
+		{"east_app", "east", "east"}, {"west_member", "west", "west"}, {"west_member", "east", denied},
+		{"east_app", "shop", denied}, {"east_member", "shop", denied}, {"east_member", "west", denied}, {"east_auditor", "west", denied},
+	} {
+		t.Run(c[0]+" reads "+c[1], func(t *testing.T) {
+			user, err := sql.Open("mysql", c[0]+"@tcp("+west.MySQL+")/")
+			must(t, err)
+			defer user.Close()
+			expectPhotos(t, user, c[1]+".photo", c[2])
+		})
+	}
+}
+
+func TestRecoveryOfEverythingToATimeHasWhatWasDroppedSince(t *testing.T) {
+	t.Parallel()
+	east, west, url := startSite(t), startSite(t), "file://"+t.TempDir()
+	east.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE USER clerk")
+	east.varve(0, "", "backup", "--all", "--to", url)
+	at := east.commit("CREATE DATABASE studio", "CREATE TABLE studio"+photoTable, addPhoto("studio", "lens"), addPhoto("shop", "fern"))
+	east.commit(addPhoto("shop", "moss"))
+	east.varve(0, "", "backup", "--all", "--to", url)
+	east.commit("DROP DATABASE shop", "DROP DATABASE studio", "DROP USER clerk")
+	east.varve(0, "", "backup", "--all", "--to", url)
+	west.varve(0, "", "recover", "--all", "--from", url, "--to", at)
+	expectPhotos(t, west.root, "shop.photo", "fern")
+	expectPhotos(t, west.root, "studio.photo", "lens")
+	west.commit("DROP USER clerk")
+}
+
+func TestAClusterIsNotBackedUpIntoItsOwnStore(t *testing.T) {
+	t.Parallel()
+	own := "file://" + t.TempDir() + "/store"
+	s := startSite(t, "--store", own)
+	s.commit("CREATE DATABASE shop")
+	s.varve(2, "own store", "backup", "shop", "--to", own)
+	s.varve(2, "own store", "backup", "--all", "--to", own+"/inner")
+	s.varve(0, "backed up", "backup", "shop", "--to", own+"-2")
+}
+
+var writeBackup = flag.Bool("write-backup", false, "have TestAnOldBackupIsRecovered write its sample, which must not exist")
+
+// Never replace this sample to make the test pass: users have backups like it.
+func TestAnOldBackupIsRecovered(t *testing.T) {
+	t.Parallel()
+	const sample = "testdata/backup-0.3.0.zip"
+	if _, err := os.Stat(sample); err != nil && *writeBackup {
+		dir := t.TempDir()
+		s := startSite(t, "--store", "file://"+dir+"/source")
+		at := s.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE ROLE seller", "GRANT SELECT ON shop.photo TO seller",
+			"CREATE USER clerk IDENTIFIED BY 'secret' DEFAULT ROLE seller", "CALL varve.set_default_retention('30d')", addPhoto("shop", "fern"))
+		must(t, os.WriteFile(dir+"/time", []byte(at), 0o644))
+		s.varve(0, "", "backup", "--all", "--to", "file://"+dir+"/vault")
+		s.commit(addPhoto("shop", "moss"), "CALL varve.branch('shop', 'twig')", addPhoto("twig", "reed"))
+		s.varve(0, "", "backup", "--all", "--to", "file://"+dir+"/vault")
+		s.Stop()
+		zipFolder(t, dir, sample)
+	}
+	dir, s := unzipped(t, sample), startSite(t)
+	url := "file://" + dir + "/vault"
+	s.varve(0, "2 rows.*no corruption", "check", "shop", "--store", "file://"+dir+"/source") // whose manifest has a pin
+	s.varve(0, "3 rows.*no corruption", "check", "twig", "--store", url)
+	s.varve(0, "", "recover", "--all", "--from", url)
+	s.varve(0, "", "recover", "shop", "--from", url, "--as", "early", "--to", readFile(t, dir+"/time"))
+	s.varve(0, "shop +live +720h", "history")
+	clerk, err := sql.Open("mysql", "clerk:secret@tcp("+s.MySQL+")/")
+	must(t, err)
+	defer clerk.Close()
+	expectPhotos(t, clerk, "shop.photo", "fern,moss")
+	expectPhotos(t, s.root, "twig.photo", "fern,moss,reed")
+	expectPhotos(t, s.root, "early.photo", "fern")
 }
 
 func TestWhoMayNameAStoreAndWhichOnes(t *testing.T) {

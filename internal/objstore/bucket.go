@@ -21,6 +21,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -79,6 +80,13 @@ func AddressHash(b Bucket) string {
 	}
 	sum := sha256.Sum256([]byte(address))
 	return hex.EncodeToString(sum[:12])
+}
+
+// Contains reports whether their addresses show that one Bucket is another, or a part of it.
+func Contains(outer, inner Bucket) bool {
+	o, known := outer.(Addressed)
+	i, alsoKnown := inner.(Addressed)
+	return known && alsoKnown && strings.HasPrefix(i.Address()+"/", strings.TrimSuffix(o.Address(), "/")+"/")
 }
 
 // MaxBatch is the most names that one request lists or deletes.

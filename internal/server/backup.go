@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/objstore/stores"
@@ -24,8 +25,8 @@ func (p *Process) backupCommands() map[string]session.Command {
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "until", "periods", "copied_bytes"}},
 		"recover": {Args: 3, Optional: 2, Run: p.withURL(1, p.logged("recover", p.recoverDatabase)),
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "source_id", "lost", "grants"}},
-		"backup_accounts": {Args: 1, Columns: []string{"name", "id"}, Run: p.withURL(0, p.storeRoster)},
-		"backup_roster":   {Args: 1, Columns: []string{"json"}, Run: p.withURL(0, p.logged("backup_roster", p.readRoster))},
+		"backup_accounts":  {Args: 1, Columns: []string{"name", "id"}, Run: p.withURL(0, p.storeRoster)},
+		"recover_accounts": {Args: 1, Optional: 1, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},
 		"backup_progress": {Args: 2, Columns: progress, Run: p.withURL(1, func(ctx context.Context, args []string) ([][]string, error) {
 			return progressRow(p.lifecycleManager.BackupProgress(ctx, args[0], args[1]))
 		})},
@@ -44,7 +45,9 @@ func (p *Process) openOtherStore(ctx context.Context, url string) (objstore.Buck
 		return nil, fmt.Errorf("--backup-stores refuses the %w", err)
 	}
 	bucket, err := stores.Open(context.WithoutCancel(ctx), url)
-	if err == nil {
+	if err == nil && objstore.Contains(p.cfg.Bucket, bucket) {
+		return nil, errors.New("store URL: it is within this cluster's own store, and would be lost with that")
+	} else if err == nil {
 		caller := session.CallerOf(ctx)
 		p.cfg.Logger.Info("using another store, for backups or recoveries", "url", url, "account", caller.Account, "client", caller.Client)
 	}
@@ -92,9 +95,9 @@ func (p *Process) backup(ctx context.Context, args []string) (_ [][]string, err 
 
 // recoverDatabase takes a database, a URL, the new name, a time, and "read-only".
 func (p *Process) recoverDatabase(ctx context.Context, args []string) (_ [][]string, err error) {
-	request := lifecycle.RecoveryRequest{Database: args[0], URL: args[1], As: args[2], At: backup.End}
-	if request.ReadOnly, err = isMode(args[4], "read-only"); err == nil && args[3] != "" {
-		request.At, err = parseTime(args[3], p.system.Now())
+	request := lifecycle.RecoveryRequest{Database: args[0], URL: args[1], As: args[2]}
+	if request.ReadOnly, err = isMode(args[4], "read-only"); err == nil {
+		request.At, err = p.recoveryTime(args[3])
 	}
 	if err := cmp.Or(err, tenant.CheckName(request.As)); err != nil {
 		return nil, err
@@ -106,6 +109,13 @@ func (p *Process) recoverDatabase(ctx context.Context, args []string) (_ [][]str
 	}
 	rows, err := copyRow(r.Copy, err)
 	return [][]string{append(rows[0], r.Source.String(), lost, strings.Join(r.Grants, ";\n"))}, err
+}
+
+func (p *Process) recoveryTime(text string) (base.Timestamp, error) {
+	if text == "" {
+		return backup.End, nil
+	}
+	return parseTime(text, p.system.Now())
 }
 
 func progressRow(p *backup.Progress, err error) ([][]string, error) {

@@ -1,26 +1,24 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// rosterOf describes all of a cluster but the contents of its databases. It is in SQL, which any later release will understand.
+// rosterOf describes all of a cluster but the contents of its databases.
 func rosterOf(state *system.State) (r backup.Roster) {
 	for _, d := range state.Databases() {
 		r.Databases = append(r.Databases, backup.Entry{Name: d.Name, ID: d.ID})
 	}
-	for _, a := range describe.Scripts(account.Read(state.Accounts)) {
-		r.Accounts = append(r.Accounts, backup.Account{Name: a.Name, Create: []byte(a.Create), Grants: a.Grants})
-	}
+	r.Accounts, r.Format = account.Export(state.Accounts), state.ClusterVersion()
 	if retention := state.Cluster.Retention; retention != 0 {
 		r.Settings = append(r.Settings, fmt.Sprintf("CALL varve.set_default_retention('%v')", retention))
 	}
@@ -46,51 +44,45 @@ func (p *Process) storeRoster(ctx context.Context, args []string) (rows [][]stri
 	return rows, store.WhileAnswering(ctx, func(ctx context.Context) error { return store.SetRoster(ctx, roster) })
 }
 
-// readRoster takes a URL. It sets aside the accounts whose names are another's here, who must not get their rights.
-// A cluster that has other databases keeps its settings, since they apply to those too.
-func (p *Process) readRoster(ctx context.Context, args []string) ([][]string, error) {
-	roster, err := p.findRoster(ctx, args[0])
+// recoverAccounts takes a URL and a time. It returns what it has done, and the databases and settings that are left to recover.
+// It comes before those, so any database that is here is another's. The cluster then keeps its settings, which apply to that too.
+func (p *Process) recoverAccounts(ctx context.Context, args []string) ([][]string, error) {
+	at, err := p.recoveryTime(args[1])
+	if err != nil {
+		return nil, err
+	}
+	roster, err := p.findRoster(ctx, args[0], at)
 	if err != nil {
 		return nil, err
 	}
 	state, err := p.system.Refresh(ctx)
+	if err == nil {
+		err = lifecycle.CheckRecoverable(state, roster.Format)
+	}
 	if err != nil {
 		return nil, err
 	}
-	here, creations, others := rosterOf(state), map[string][]byte{}, len(state.Databases())
-	for _, a := range here.Accounts {
-		creations[a.Name] = a.Create
-	}
-	var taken []string
-	roster.Accounts = slices.DeleteFunc(roster.Accounts, func(a backup.Account) bool {
-		if creation, exists := creations[a.Name]; !exists || bytes.Equal(creation, a.Create) {
-			return false
-		}
-		taken = append(taken, a.Name)
-		return true
-	})
-	for _, d := range roster.Databases {
-		if _, exists := state.Lookup(d.Name); exists {
-			others--
-		}
-	}
-	if others > 0 {
+	if len(state.Databases()) > 0 {
 		roster.Settings = nil
 	}
+	adoption, err := account.Adopt(ctx, p.system, roster.Accounts)
+	if err != nil {
+		return nil, err
+	}
 	document, err := json.Marshal(struct {
-		*backup.Roster
-		Taken []string `json:"taken"`
-	}{roster, taken})
+		backup.Roster
+		account.Adoption
+	}{backup.Roster{Databases: roster.Databases, Settings: roster.Settings}, adoption})
 	return [][]string{{string(document)}}, err
 }
 
-func (p *Process) findRoster(ctx context.Context, url string) (roster *backup.Roster, _ error) {
+func (p *Process) findRoster(ctx context.Context, url string, at base.Timestamp) (roster *backup.Roster, _ error) {
 	store, err := p.lifecycleManager.Env.Stores.At(ctx, url)
 	if err != nil {
 		return nil, err
 	}
 	err = store.WhileAnswering(ctx, func(ctx context.Context) (err error) {
-		if roster, err = store.Roster(ctx); roster != nil || err != nil {
+		if roster, err = store.Roster(ctx, at); roster != nil || err != nil {
 			return err
 		}
 		state, err := p.lifecycleManager.ReplicatedSystem(ctx, store)

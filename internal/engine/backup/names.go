@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 )
 
 // holders lists the databases that have been backed up under one name.
@@ -60,9 +61,11 @@ func (s *Store) Find(ctx context.Context, name string) (found []*Manifest, _ err
 // Roster is what a backup of a whole cluster has besides the databases.
 type Roster struct {
 	// Cluster identifies the store that was backed up. A new and empty cluster must not replace the list of a lost one.
-	Cluster   string    `json:"cluster"`
-	Databases []Entry   `json:"databases"`
-	Accounts  []Account `json:"accounts"`
+	Cluster   string  `json:"cluster"`
+	Databases []Entry `json:"databases"`
+	// Accounts are as the system database stores them at the cluster version Format.
+	Accounts [][]byte        `json:"accounts"`
+	Format   version.Cluster `json:"format"`
 	// Settings are the statements that set the default retention and the global variables.
 	Settings []string `json:"settings"`
 }
@@ -71,13 +74,6 @@ type Roster struct {
 type Entry struct {
 	Name string          `json:"name"`
 	ID   base.DatabaseID `json:"id"`
-}
-
-// Account is an account as statements. Its Grants may name other accounts.
-type Account struct {
-	Name   string   `json:"name"`
-	Create []byte   `json:"create"` // a password's hash need not be UTF-8
-	Grants []string `json:"grants"`
 }
 
 type rosterLink struct {
@@ -106,11 +102,25 @@ func (s *Store) SetRoster(ctx context.Context, r Roster) error {
 	return cmp.Or(err, refusal)
 }
 
-// Roster returns the newest, or nil if there is none.
-func (s *Store) Roster(ctx context.Context) (*Roster, error) {
+// Roster returns the last one that was recorded by a time, or else the first, or nil if there is none. A database
+// that was created shortly before that time is only in the next one, so that one's new names are added.
+func (s *Store) Roster(ctx context.Context, at base.Timestamp) (*Roster, error) {
 	last, err := s.rosters().newest(ctx)
 	if err != nil || last.Number == 0 {
 		return nil, err
 	}
-	return &last.Roster, nil
+	then, err := s.rosters().lastWhere(ctx, last, func(l *rosterLink) bool { return l.Number == 1 || l.Written <= at })
+	if err != nil || then == last {
+		return &last.Roster, err
+	}
+	next, err := s.rosters().read(ctx, then.Number+1)
+	if err != nil {
+		return nil, err
+	}
+	names, ids := map[string]bool{}, map[base.DatabaseID]bool{}
+	for _, d := range then.Databases {
+		names[d.Name], ids[d.ID] = true, true
+	}
+	then.Databases = append(then.Databases, slices.DeleteFunc(next.Databases, func(d Entry) bool { return names[d.Name] || ids[d.ID] })...)
+	return &then.Roster, nil
 }

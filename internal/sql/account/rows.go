@@ -187,15 +187,19 @@ func decode(data []byte) (records []*record) {
 // session had the privileges of all those entries, so merging them gives and takes nothing.
 func folded(loaded mysql_db.PrivilegeSet) mysql_db.PrivilegeSet {
 	set := mysql_db.NewPrivilegeSet()
-	set.AddGlobalStatic(loaded.ToSlice()...)
-	for _, grantable := range []bool{false, true} {
-		set.AddGlobalDynamic(grantable, loaded.ToSliceDynamic(grantable)...)
-	}
+	addGlobals(set, loaded)
 	for _, database := range loaded.GetDatabases() {
 		set.AddDatabase(database.Name(), database.ToSlice()...)
 		addObjects(set, database)
 	}
 	return set
+}
+
+func addGlobals(to, from mysql_db.PrivilegeSet) {
+	to.AddGlobalStatic(from.ToSlice()...)
+	for _, grantable := range []bool{false, true} {
+		to.AddGlobalDynamic(grantable, from.ToSliceDynamic(grantable)...)
+	}
 }
 
 // split makes rows of accounts that are stored as one value. A grant that an earlier build made has no date, and gets this one.

@@ -49,7 +49,7 @@ func (s *Manager) Recover(ctx context.Context, r RecoveryRequest) (made Recovere
 	if err != nil {
 		return made, err
 	}
-	if err := cmp.Or(state.ClusterVersion().Require(version.Release030, "A recovery"), s.checkFree(state, r.As)); err != nil {
+	if err := cmp.Or(CheckRecoverable(state, 0), s.checkFree(state, r.As)); err != nil {
 		return made, err
 	}
 	store, err := s.Env.Stores.At(ctx, r.URL)
@@ -70,6 +70,15 @@ func (s *Manager) Recover(ctx context.Context, r RecoveryRequest) (made Recovere
 	return made, err
 }
 
+// CheckRecoverable refuses to bring into a cluster what was stored at a cluster version that it has not reached.
+func CheckRecoverable(state *system.State, format version.Cluster) error {
+	here := state.ClusterVersion()
+	if format > here {
+		return fmt.Errorf("%w: it has the formats of cluster version %d, and this cluster is at %d", backup.ErrRefused, format, here)
+	}
+	return here.Require(version.Release030, "A recovery")
+}
+
 func (s *Manager) findRecoverable(ctx context.Context, store *backup.Store, r RecoveryRequest, as base.DatabaseID, found *recoverable) error {
 	backups, err := store.Find(ctx, r.Database)
 	if err != nil {
@@ -78,10 +87,11 @@ func (s *Manager) findRecoverable(ctx context.Context, store *backup.Store, r Re
 		return s.findReplicated(ctx, store, r, found)
 	}
 	m, err := backup.Choose(backups, r.At)
+	if err == nil {
+		err = CheckRecoverable(s.System.Last(), m.Format)
+	}
 	if err != nil {
 		return err
-	} else if here := s.System.Last().ClusterVersion(); m.Format > here {
-		return fmt.Errorf("%w: it has the formats of cluster version %d, and this cluster is at %d", backup.ErrRefused, m.Format, here)
 	}
 	if found.Origin.Held = !r.ReadOnly; found.Origin.Held {
 		if m, err = store.Hold(ctx, m.Latest.DB, as); errors.Is(err, objstore.ErrRejected) {
