@@ -19,7 +19,17 @@ at 256 KiB for one and 1 MiB for all. Beyond 256 KiB, which no member reaches al
 Those were rejected on paper. `varve pace` still gives a database a log of its own, and so is the way out for one that wants none of the costs below.
 
 ## What it gives
-This is the engine alone on virtual time, one run each: `go test ./internal/engine/db -run TestManyTenants/busy -tenants -v`. The store takes 50-200 ms.
+`TENANTS=4 scripts/bench --workload sales --photos 100000 --accounts 20000 --duration 20s --warmup 14s`, on an idle machine of 32 cores, three runs each in turn.
+Each database had 5,000 sales and 1,000 reads a second. The median is high because of [dating ahead](dating-commits-ahead.md). The waits are those of the worst of the four.
+
+| | a log each | shared | target |
+|---|---|---|---|
+| p50, ms | 144, 145, 143 | 123, 124, 122 | |
+| p99, ms | 168, 168, 164 | **142, 146, 139** | 140, missed in two runs |
+| dollars a month for each, all requests | 1,280, 1,284, 1,286 | **606, 620, 623** | 650 |
+| the node's CPU for a sale, µs | 618, 607, 602 | 605, 596, 599 | |
+
+The rest is the engine alone on virtual time, one run each: `go test ./internal/engine/db -run TestManyTenants/busy -tenants -v`. The store takes 50-200 ms.
 Each busy database makes 5,000 commits a second, and a quiet one beside them makes 50. Each cell is p50 / p99 in ms of the busy ones, then the node's PUTs and megabytes a second.
 Before, up to 100 of those PUTs were the quiet one's [races](raced-commits.md).
 
@@ -48,7 +58,7 @@ Before, up to 100 of those PUTs were the quiet one's [races](raced-commits.md).
 
 - **Damage.** A dead node's corrupt last segment shuts every database that has commits only there, which is all the busy ones. There are a quarter as many last segments, each three times as large.
 - **Takeovers** have the log's manifest in their path, and each busy member's successor reads the whole tail: [a digest](log-digests.md) leaves those out.
-- **Standbys and replicas** get each database's records from its owner, and **dating ahead** goes by each writer's own waits. By reading, neither changes. Neither was timed.
+- **Standbys and replicas** get each database's records from its owner, so they never read the others'. They were not timed.
 
 Sharing wins: it more than halves the requests on both kinds of store, and loses 14 ms where latencies move together. A node with four such tenants needs more than 1 Gbit/s in any case.
 
