@@ -179,3 +179,15 @@ func TestTransactionOnAReplicaOutlastsItsPromotion(t *testing.T) {
 	c.must("commit").expect("(11)", "select v from t")
 	eventually(t, "the old owner is the replica", func() bool { return c.run("select v from t") == "(11)" && r.replicaReads("b") > 0 })
 }
+
+func TestTransactionOnAReplicaCanEndInsideAStatement(t *testing.T) {
+	r := newReplicaRig(t)
+	r.dial("b", "root@/d").must("create procedure finish() commit")
+	for node := range r.nodes {
+		for _, end := range []string{"set autocommit = 1", "call finish()"} {
+			c := r.reader(node).must("set autocommit = 0")
+			r.beginOnReplica(c)
+			c.must(end, "update t set v = 10", "commit")
+		}
+	}
+}

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/engine/db"
 )
 
 // Pending lets a series of transactions on one database share one wait for the store. Nobody
 // may be told what they read, or that they committed, until Wait has succeeded. The zero Pending is empty.
 type Pending struct {
-	db      *db.DB
+	m       *Manager
 	timeout time.Duration
 	commits int
 	last    base.Seq // the newest commit, which is later in the log than all that was read before it
@@ -23,13 +22,13 @@ type Pending struct {
 func (p *Pending) Commits() int { return p.commits }
 
 // Accepts reports whether a transaction of m may join the series.
-func (p *Pending) Accepts(m *Manager) bool { return p.db == nil || p.db == m.db }
+func (p *Pending) Accepts(m *Manager) bool { return p.m == nil || p.m.source == m.source }
 
 func (p *Pending) join(t *Txn) {
 	if !p.Accepts(t.m) {
 		panic("txn: pending transactions span databases")
 	}
-	p.db, p.timeout = t.m.db, t.opts.StoreTimeout
+	p.m, p.timeout = t.m, t.opts.StoreTimeout
 }
 
 // AddReads makes Wait confirm what t has read so far.
@@ -67,12 +66,12 @@ func (p *Pending) Wait(ctx context.Context) (committed bool, _ error) {
 		defer cancel()
 	}
 	if due.commits > 0 {
-		if err := due.db.WaitVisible(ctx, due.last); err != nil {
+		if err := due.m.db.WaitVisible(ctx, due.last); err != nil {
 			return false, err
 		}
 	}
 	if due.read {
-		return true, due.db.Confirm(ctx, due.seen)
+		return true, due.m.source.Confirm(ctx, due.seen)
 	}
 	return true, nil
 }
