@@ -152,7 +152,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.patient, c.losePatience = context.WithCancel(c.running)
 	cfg.Node.Open = c.take
 	c.Node = hosting.New(cfg.Node)
-	c.Standbys = standby.NewSet(c.running, standby.Config{Env: env, Options: cfg.Node.Options, Node: c.Node, Peers: c.Peers, Owner: c.Locate})
+	c.Standbys = standby.NewSet(c.running, standby.Config{Env: env, Options: cfg.Node.Options, Node: c.Node, Peers: c.Peers, Owner: c.Locate, AskLease: c.askLease})
 	c.arbiter = &takeover.Arbiter{Node: c.Node, Env: env}
 	c.joinSystem()
 	c.workers.Go(func() { c.start.run(c.running, c.Directory, c.self, cfg.ReportEvery) })
@@ -160,6 +160,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.serveMoves()
 	evict.Serve(c.Peers, c.evict)
 	askStoreWorks.Serve(c.Peers, c.witnessStore)
+	leaseLeft.Serve(c.Peers, c.leaseLeft)
 	c.serveSystem()
 	c.workers.Go(c.reconcileLoop)
 	c.workers.Go(c.reportLoop)

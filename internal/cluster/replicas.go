@@ -3,12 +3,38 @@ package cluster
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
+
+const leaseLeft rpc.Method[base.DatabaseID, time.Duration] = "lease/1"
+
+// askLease is a db.LeaseAsker.
+func (c *Cluster) askLease(ctx context.Context, id base.DatabaseID) (left time.Duration, err error) {
+	err = c.Peers.Chase(ctx, c.self, func(at rpc.ID) (err error) {
+		if at == c.self {
+			left, err = c.leaseLeft(ctx, c.self, id)
+		} else {
+			left, err = leaseLeft.Call(ctx, c.Peers, at, id)
+		}
+		return repeatable(err)
+	})
+	return left, err
+}
+
+func (c *Cluster) leaseLeft(ctx context.Context, _ rpc.ID, id base.DatabaseID) (time.Duration, error) {
+	defer func() { c.ReleaseNameless(c.System.Last(), id) }()
+	manager, err := c.Open(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	err = manager.DB().Confirm(ctx, 0)
+	return manager.DB().LeaseLeft(), err
+}
 
 type refreshingSettings struct{}
 

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 // replicaReads returns how many transactions have read from a replica on a node.
@@ -190,4 +192,26 @@ func TestTransactionOnAReplicaCanEndInsideAStatement(t *testing.T) {
 			c.must(end, "update t set v = 10", "commit")
 		}
 	}
+}
+
+func TestTransactionOnAReplicaGoesOnUnderTheNextOwnersLease(t *testing.T) {
+	r := newReplicaRig(t)
+	c := r.reader("c")
+	r.beginOnReplica(c)
+	r.store.SetOutage("b", simstore.Refuse)
+	writer := r.dial("c", "root@/d")
+	eventually(t, "a successor has outwaited the lease", func() bool { return !strings.HasPrefix(writer.run("update t set v = 11"), "error") })
+	c.expect("(10)", "select v from t")
+	c.must("commit")
+}
+
+func TestTransactionOnAReplicaStopsInAnOutage(t *testing.T) {
+	r := newReplicaRig(t)
+	c := r.reader("c").must("set varve_store_timeout = 5")
+	r.beginOnReplica(c)
+	for node := range r.nodes {
+		r.store.SetOutage(node, simstore.Refuse)
+		defer r.store.SetOutage(node, simstore.NoOutage)
+	}
+	eventually(t, "the lease ends", func() bool { return c.run("select v from t") == "error 50004" })
 }

@@ -262,13 +262,13 @@ func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 		return nil
 	}
 	began := time.Now()
-	if !t.ended && seq > t.m.db.Visible() && t.scheduler.StoreWaitBegan(began) {
+	if !t.ended && seq > t.m.source.Visible() && t.scheduler.StoreWaitBegan(began) {
 		t.m.endLead(began) // a row that takes one commit for each wait would lose a quarter of its turns to it
 	}
 	defer t.scheduler.StoreWaitEnded(began)
 	ctx, cancel := t.withStoreTimeout(ctx)
 	defer cancel()
-	return t.m.db.Confirm(ctx, seq)
+	return t.m.source.Confirm(ctx, seq)
 }
 
 var noWait = func() context.Context {

@@ -26,6 +26,8 @@ type Config struct {
 	Peers   *rpc.Network
 	// Owner returns the node that seems to have a database, or "".
 	Owner func(base.DatabaseID) rpc.ID
+	// AskLease finds the owner, and opens the database if it has none.
+	AskLease db.LeaseAsker
 }
 
 // Set is the standbys of one node.
@@ -82,6 +84,7 @@ func (s *Set) followLocked(id base.DatabaseID) *standby {
 		go func() {
 			b.following, b.err = db.Follow(b.wanted, s.cfg.Env, id, s.cfg.Options)
 			if b.err == nil {
+				b.following.Replica().AskLeaseWith(s.cfg.AskLease)
 				b.reads = txn.NewReplicaManager(b.following.Replica())
 			}
 			close(b.started)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	clusterversion "github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/ledger"
 	"github.com/varvedb/varve/internal/engine/wal"
@@ -34,6 +35,9 @@ type Replica struct {
 	last   atomic.Pointer[round] // that was answered
 	stats  struct{ reads, passed, questions atomic.Uint64 }
 
+	askLease LeaseAsker
+	leaseEnd atomic.Int64 // a clock.Instant: see replicalease.go
+
 	current *version // belongs to followLoop; nil unless the standby's present memtable has been read
 
 	mu       sync.Mutex
@@ -50,6 +54,7 @@ type Replica struct {
 type round struct {
 	number uint64
 	reads  int
+	sent   clock.Instant
 	timer  *time.Timer
 	done   chan struct{}
 	// These are set before done is closed, unless the reads must go to the owner.
@@ -106,7 +111,7 @@ func (r *Replica) ask(link Link) error {
 		r.mu.Unlock()
 		return nil
 	}
-	asked.number = r.stats.questions.Add(1)
+	asked.number, asked.sent = r.stats.questions.Add(1), r.env.Clock.Now()
 	r.next, r.asked = nil, append(r.asked, asked)
 	q := question{Number: asked.number, Reads: asked.reads}
 	r.mu.Unlock()
@@ -132,6 +137,7 @@ func (r *Replica) take(u *update, from *replayer, applied, resend bool) {
 		if u.Index != nil && from.has(*u.Index) {
 			answered.version, answered.seq = r.publishLocked(from), u.Index.Seq
 			r.last.Store(answered)
+			r.noteLease(answered.sent, u.Lease)
 		}
 		answered.end()
 	}
@@ -225,9 +231,6 @@ func (r *Replica) ReadBlob(ctx context.Context, ref base.BlobRef) ([]byte, error
 
 // Visible is DB.Visible for the replica's snapshots, which have no other commits.
 func (r *Replica) Visible() base.Seq { return math.MaxUint64 }
-
-// Confirm is DB.Confirm, which the owner has called for each snapshot.
-func (r *Replica) Confirm(context.Context, base.Seq) error { return nil }
 
 // ID returns the database's ID.
 func (r *Replica) ID() base.DatabaseID { return r.log.Lineage.DB }

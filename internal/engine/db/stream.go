@@ -72,6 +72,8 @@ type update struct {
 	// Answers is the number of a question. If there is no Index, its reads must go to the owner.
 	Answers uint64     `json:",omitzero"`
 	Index   *readIndex `json:",omitzero"`
+	// Lease is for how long, from that question, the owner's lease holds.
+	Lease time.Duration `json:",omitzero"`
 }
 
 // readIndex is the state that a read must see.
@@ -152,6 +154,7 @@ func (s *stream) run(ctx context.Context, link Link, heard <-chan heardQuestion)
 
 // answer returns the next update. The question may be the zero one.
 func (s *stream) answer(ctx context.Context, q heardQuestion) (u update, _ error) {
+	var lease time.Duration
 	if q.Needs != nil {
 		s.meet(*q.Needs)
 	}
@@ -163,10 +166,11 @@ func (s *stream) answer(ctx context.Context, q heardQuestion) (u update, _ error
 		if err := s.db.Confirm(ctx, q.due); err != nil {
 			return u, err
 		}
+		lease = s.db.LeaseLeft()
 	}
 	log := s.db.writer.Unmerged()
 	m := s.holdCurrent() // in this order, as a manifest has a group before the writer drops it
-	u = update{Position: s.db.positionAt(m, log), Streams: true, Answers: q.Number}
+	u = update{Position: s.db.positionAt(m, log), Streams: true, Answers: q.Number, Lease: lease}
 	if m.Number != s.manifest {
 		u.NewManifest, s.manifest = m.Encode(), m.Number
 	}

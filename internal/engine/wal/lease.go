@@ -83,6 +83,12 @@ func (w *Writer) Leased() bool {
 	return w.Err() == nil && w.stay.Load().sender.lease.covers(w.cfg.Clock.Now())
 }
 
+// LeaseLeft returns how much longer the lease holds if it is not renewed.
+func (w *Writer) LeaseLeft() time.Duration {
+	now := w.cfg.Clock.Now()
+	return max(now, clock.Instant(w.stay.Load().sender.lease.end.Load())).Sub(now)
+}
+
 // RenewLease asks for a renewal if one is due, and returns the latest moment, up to now, that the lease covers. It never waits.
 // A leap makes a renewal due, which shows a replaced owner its seals. It does not shorten the answer, or a wrong date would cost clients their locks.
 func (w *Writer) RenewLease() clock.Instant {
