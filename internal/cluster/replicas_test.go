@@ -182,15 +182,15 @@ func TestTransactionOnAReplicaOutlastsItsPromotion(t *testing.T) {
 	eventually(t, "the old owner is the replica", func() bool { return c.run("select v from t") == "(11)" && r.replicaReads("b") > 0 })
 }
 
-func TestTransactionOnAReplicaCanEndInsideAStatement(t *testing.T) {
+func TestTransactionOnAReplicaIsEndedBySetButNotByAProcedure(t *testing.T) {
 	r := newReplicaRig(t)
-	r.dial("b", "root@/d").must("create procedure finish() commit")
+	r.dial("b", "root@/d").must("create procedure p() begin commit; update t set v = 11; end")
 	for node := range r.nodes {
-		for _, end := range []string{"set autocommit = 1", "call finish()"} {
-			c := r.reader(node).must("set autocommit = 0")
-			r.beginOnReplica(c)
-			c.must(end, "update t set v = 10", "commit")
-		}
+		c := r.reader(node).must("set autocommit = 0")
+		r.beginOnReplica(c)
+		c.expect("error 1235", "call p()")
+		c.expect("(10)", "select v from t")
+		c.must("set autocommit = 1", "update t set v = 10")
 	}
 }
 

@@ -164,6 +164,8 @@ func (b *boundaries) cross(ctx context.Context, keep bool) (err error) {
 		return run.fail(errDiverged)
 	} else if err := b.reads.failure(); err != nil {
 		return err
+	} else if run.depth > 0 && tx.main != nil && tx.main.database.OnReplica() { // what follows would need the owner, and a CALL cannot move
+		return tx.needOwner(tx.main.database, "A procedure that begins or ends a transaction")
 	}
 	wrote := keep && tx.wrote()
 	if keep {
