@@ -38,6 +38,26 @@ A reader whose page is collected between two owners fails. It cannot be given ot
 An owner's long reader outlasts its memtable by replaying the log into scratch packs. A replica writes nothing, so its oldest readers go to the owner when memory is short.
 Having the owner write those packs for it would mend that.
 
+## Open transactions need the lease too
+
+At first only a transaction's start was under the lease. With the store cut off for 4 s, a `READ ONLY` transaction on the owner got 50004, and one on a replica went on answering.
+Its rows were right, but cached reads are promised to go on only under the lease.
+
+| option | why not |
+|---|---|
+| Reword the promise. | None is ever weakened. |
+| Ask for a read index before each reply. | A round trip for each statement and batch. A replica that is behind, full or promoted cannot ask, so its reports would fail. |
+| Renew a lease on the stream. | It too ends with the standby, or when an idle database closes under a long report. |
+| **Each index says how much lease is left. After that, call the present owner.** | Chosen, and the only one built. A reply costs one reading of the clock, as on the owner. It was not timed. |
+
+## Trying to break it
+
+A hundred kinds of statement ran in eight settings, such as inside a packet or after a transaction's first read, through each of three real nodes, and were compared with the owner's answers.
+Beside the documented refusals, only those differed that end a transaction *inside* a statement. `SET autocommit = 1`, which pools send, and a procedure's `COMMIT` left their reads
+to be confirmed by the owner's `DB`, which a replica lacks, and panicked. The first now works. The second is refused, since the rest of the procedure needs the owner, and running it again there would read another snapshot.
+
+On four nodes, 8,860 transactions, about half of them on replicas, ran beside 709 steps of DDL, moves, and six pauses and kills. None was stale or torn.
+
 ## Measurements
 
 `scripts/bench-replicas` runs these, and checks that each lookup shows every sale that had been acknowledged.
