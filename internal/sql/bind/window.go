@@ -56,9 +56,12 @@ func (b *binder) windowCall(s *scope, name string, ast *sqlparser.FuncExpr) expr
 
 	c := b.newColumn(name+"(...) over (...)", call.T, nullable)
 	call.ID, b.owners[c.ID], c.Computed = c.ID, q, true
-	if call.Aggregate != nil {
+	switch {
+	case call.Aggregate != nil:
 		c.Padding = call.Aggregate.Padding()
-	} else if nullable {
+	case name == "lag" || name == "lead":
+		c.Padding = expr.CommonPadding(call.Args[0], call.Args[2])
+	case nullable:
 		c.Padding = expr.CommonPadding(call.Args[0])
 	}
 	if i := slices.IndexFunc(q.windows, func(other *plan.Window) bool { return sameWindow(window, other) }); i >= 0 {
