@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -92,6 +93,8 @@ func (w *Writer) trySwitch(nextLocked func() *stay) bool {
 	old := w.stay.Load()
 	if w.ending || errors.Is(w.err, base.ErrFenced) || old.route.uploading() {
 		return false
+	} else if !old.Shared() && slices.ContainsFunc(w.queue, func(e *Entry) bool { return e.chained }) {
+		return false // only its own log can spill a record that has its place
 	}
 	old.through = w.lastCutLocked()
 	w.inDoubt = old.through

@@ -151,6 +151,7 @@ type Entry struct {
 	spill        *base.BlobRef // instead of either
 	backlogBytes int64
 	payloadBytes int
+	chained      bool // see InChain
 	commit       base.Commit
 }
 
@@ -172,13 +173,13 @@ type inChain struct{}
 func InChain(ctx context.Context) context.Context { return context.WithValue(ctx, inChain{}, true) }
 
 func (w *Writer) admit(ctx context.Context, payload []byte) (*Entry, error) {
+	e := &Entry{payload: payload, backlogBytes: int64(max(len(payload), minEntryBytes))}
 	stageAbove, loneLimit := int64(stageBytes), maxLoneBytes
 	if w.Stay().Shared() {
 		stageAbove, loneLimit = sharedStageBytes, sharedStageBytes
 	} else if len(payload) > minStagedBytes && ctx.Value(inChain{}) != nil {
-		stageAbove = maxBacklogBytes / 2
+		stageAbove, e.chained = maxBacklogBytes/2, true
 	}
-	e := &Entry{payload: payload, backlogBytes: int64(max(len(payload), minEntryBytes))}
 	stage := len(payload) > minStagedBytes && w.backlogBytes.Load()+e.backlogBytes > stageAbove
 	if !stage && w.backlog.TryAcquire(e.backlogBytes) {
 		w.backlogBytes.Add(e.backlogBytes)
