@@ -363,7 +363,7 @@ func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old
 			return err
 		}
 	}
-	if misfit, err := ref.writer.Generate(values, 1, false); err != nil || misfit != nil {
+	if misfit, err := ref.writer.generateAfter(values, ref.theirs); err != nil || misfit != nil {
 		return cmp.Or(err, misfit)
 	}
 	// Release 0.1.0 allowed these actions on a generated column, whose expression has now undone them.
@@ -375,6 +375,31 @@ func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old
 		}
 	}
 	return ref.writer.update(child, values, change)
+}
+
+// generateAfter is Generate for a cascade to some columns. It keeps the stored values that do not
+// depend on those, as InnoDB does, since they may have been computed in another time zone.
+func (w *tableWriter) generateAfter(r sql.Row, changed []int) (misfit, err error) {
+	if len(w.generatedColumns) == 0 {
+		return nil, nil
+	}
+	bound, err := w.rules(w.ctx)
+	if err != nil {
+		return nil, err
+	} else if err := w.requireKeysAsSeen(w.ctx, r); err != nil {
+		return nil, err
+	}
+	var ordinals []int
+	isChanged := func(i int) bool { return slices.Contains(changed, i) }
+	for _, i := range w.generatedColumns {
+		if slices.ContainsFunc(ordinalsReadBy(bound.generated[i]), isChanged) {
+			changed = append(slices.Clip(changed), i)
+		}
+		if w.schema[i].Virtual || isChanged(i) {
+			ordinals = append(ordinals, i)
+		}
+	}
+	return w.generateIn(w.env, r, ordinals, 1)
 }
 
 // keepChild fails unless a search for the children of parent would find child. The conversion
