@@ -75,8 +75,36 @@ A table of one range goes by ordinary commits. With 32 of those in flight instea
 - MySQL prints `1e15` in a document where Varve prints all the digits, so 51 of 5,000 random documents "differed", and no cutover could have passed.
 - The top bit of a `BIT(64)` was taken for a sign. The test that compares every type as text, apart from the importer, found it.
 
+## Cutovers that passed with different tables
+A second reader moved about twenty odd schemas and workloads from MySQL 8.4 and from MariaDB, and compared both sides by another client.
+Rows that the log names were always right. Every wrong cutover came from a change that the log does not name, since only named rows are compared again.
+
+| what the source did | what happened | now |
+|---|---|---|
+| `ALTER TABLE other.t EXCHANGE PARTITION p WITH TABLE shop.t` | Passed over as another database's. | It stops the import. |
+| `/*M!100100 TRUNCATE t */` | Our lexer saw a comment. | Both servers log a version comment that they skip as a plain one, so any that is left is SQL. No version need be known. |
+| `CREATE TABLE` with `explicit_defaults_for_timestamp` off | The column lacked `NOT NULL` and `ON UPDATE`. | Those are compared. Defaults and indexes still are not. |
+| A cascade to a row with a stored `HOUR(a_timestamp)` | Varve computed it again, in UTC. Any session in another zone would have. | A cascade computes only the stored values that read what it changes. |
+| A cascade from a `VARCHAR` to a `CHAR`, in `utf8mb4_0900_ai_ci` | MySQL left the children alone, and Varve did not. | The children are compared, so the cutover fails. |
+
+Reading the code gave one more. A replica is always `read_only`, so its cutover would pass in any quiet second while the primary took writes. Now its applier must be stopped.
+
+**Finding a cascade's rows.** Comparing the child table anew would keep a busy schema from ever being ready. Varve could report the keys that it cascades to, but would know nothing of those that only the source reaches.
+So a parent's old and new key become suspects of the child, by the foreign key's columns, which always have an index. That covers one level, and a row that was set to NULL only by its absence.
+A child with no key is compared whole at the cutover. We first searched it by the foreign key too, and under load its passing differences added up to a false `NOT READY`.
+
+**XA in another database** stopped every import from that server. Its rows precede its `XA END`, so it is known by then whether any is ours. Remembering each XID until its commit fails when a reader resumes between the two.
+Only one that was prepared before the snapshot can hide rows, so the snapshot is taken again until `XA RECOVER` is empty. That costs a privilege.
+
+**`wal.InChain`** sends large records down the path that a backlog always took, so it risks no data. But only a database's own log can spill. A chained record that was still queued when the writer joined a shared log
+went whole into the segments that its neighbours wait for. The move now waits until it has been cut. In a shared log `InChain` does nothing.
+The simulation never calls it. With it forced on for every commit, 300 seeds passed, but only 100 records in them took a path that they otherwise would not.
+
+These found nothing: savepoints, the statements of gh-ost and pt-online-schema-change, duplicates without a key, and four transactions of 50-100 MB, in each of which the owner and the importer were killed, on three nodes with the feed and two replicas.
+
 ## Left open
 - An interrupted first copy begins anew. To resume it, each range would need a position of its own, and the log would be filtered by range.
 - Dates inside a document become strings. The log has their types, but `SELECT` does not.
-- InnoDB logs no cascades, so their rows are not compared again. Varve could report the keys that it cascades to.
+- A cascade's grandchildren are not compared again.
+- One table cannot be copied again. So DDL that only MariaDB has, such as `ADD COLUMN IF NOT EXISTS`, costs the whole import. So does adding an `AUTO_INCREMENT` key, since each server numbers the rows in its own order.
 - Nothing larger than 1.5 GB has been copied.

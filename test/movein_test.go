@@ -341,6 +341,9 @@ func TestMovingInActsAsAReplica(t *testing.T) {
 			"BEGIN; INSERT INTO parent VALUES (20); SAVEPOINT Kept; INSERT INTO other.plain VALUES (1); INSERT INTO parent VALUES (21); ROLLBACK TO kept; INSERT INTO parent VALUES (22); COMMIT",
 			"BEGIN; INSERT INTO parent VALUES (23); INSERT INTO other.plain VALUES (1); CREATE TEMPORARY TABLE scratch (id INT); ROLLBACK",
 			"BEGIN; INSERT INTO parent VALUES (70); ROLLBACK",
+			"XA START 'a'; INSERT INTO other.parent (id) VALUES (3); XA END 'a'; XA PREPARE 'a'; XA COMMIT 'a'",
+			"XA START 'b'; INSERT INTO other.parent (id) VALUES (4); XA END 'b'; XA COMMIT 'b' ONE PHASE",
+			"/*!80400 TRUNCATE trail */ /*M!100100 TRUNCATE trail */; CREATE TABLE versioned (id INT /*!99999 , never INT */ /*M!999999 , never INT */); INSERT INTO versioned VALUES (1)",
 		} {
 			m.inSession(statements)
 		}
@@ -373,6 +376,7 @@ func TestMovingInStopsBeforeAGap(t *testing.T) {
 			{"SET " + partialJSON + "; UPDATE t SET doc = JSON_SET(doc, '$[0]', 3)", "partial row image"},
 			{"XA START 'x'; UPDATE t SET n = 3; XA END 'x'; XA PREPARE 'x'; XA ROLLBACK 'x'", "XA"},
 			{"CREATE DATABASE far; RENAME TABLE t TO far.t", "spans two databases"},
+			{"CREATE DATABASE past; CREATE TABLE past.t LIKE t; ALTER TABLE past.t PARTITION BY HASH (id); ALTER TABLE past.t EXCHANGE PARTITION p0 WITH TABLE t", "spans two databases"},
 			{"CREATE TABLE u (t TEXT, FULLTEXT (t))", "FULLTEXT"},
 			{"SET sql_log_bin = 0; INSERT INTO t (id) VALUES (2); SET sql_log_bin = 1; FLUSH BINARY LOGS; CREATE TABLE u (id INT); DELETE FROM t", "lacks a row"},
 		} {
@@ -429,7 +433,47 @@ func TestMovingInFindsDifferences(t *testing.T) {
 	unlogged("INSERT INTO t VALUES (3, 'd'); ALTER TABLE keyless MODIFY n BIGINT")
 	m.cutOver(1, "keyless.n")
 	unlogged("ALTER TABLE keyless MODIFY n INT")
+	m.inSession("SET explicit_defaults_for_timestamp = OFF; CREATE TABLE stamped (at TIMESTAMP NOT NULL)")
+	m.cutOver(1, "stamped.at")
+	m.inSession("DROP TABLE stamped")
 	m.cutOver(0)
+}
+
+func TestMovingInComparesWhatCascades(t *testing.T) {
+	fromEachServer(t, func(t *testing.T, old oldServer, node string) {
+		m := newMoving(t, old, node, "shop")
+		m.inSession(`CREATE TABLE parent (n INT, id INT UNSIGNED, name VARCHAR(5), kind SET('a') CHARSET binary, PRIMARY KEY (name, id));
+			CREATE TABLE child (id INT PRIMARY KEY, p INT UNSIGNED, name VARCHAR(5), made TIMESTAMP NULL, hour INT AS (HOUR(made)) STORED,
+				FOREIGN KEY (name, p) REFERENCES parent (name, id) ON DELETE SET NULL ON UPDATE CASCADE);
+			INSERT INTO parent (id, name) VALUES (1, 'a'), (2, 'b'), (3, 'c'); INSERT INTO child (id, p, name, made) SELECT id, id, name, NOW() FROM parent`)
+		m.start("--follow").untilItSays(readyForCutover).kill()
+		m.inSession(`DELETE FROM parent WHERE id = 1; UPDATE parent SET id = 4000000000 WHERE id = 2;
+			SET sql_log_bin = 0, foreign_key_checks = 0; INSERT INTO child (id, p, name) VALUES (8, 1, 'a'), (9, 4000000000, 'b')`)
+		m.cutOver(1, "table child differs in 2 ")
+		m.inSession("SET sql_log_bin = 0; DELETE FROM child WHERE id > 3")
+		m.cutOver(0)
+		m.expectEqual()
+	})
+}
+
+func TestMovingInWaitsForWritesThatAreStillToCome(t *testing.T) {
+	fromEachServer(t, func(t *testing.T, old oldServer, node string) {
+		m := newMoving(t, old, node, "shop")
+		m.inSession("CREATE TABLE t (id INT PRIMARY KEY); XA START 'x'; INSERT INTO t VALUES (1); XA END 'x'; XA PREPARE 'x'")
+		importer := m.start("--follow").untilItSays("prepared XA transaction")
+		m.inSession("XA COMMIT 'x'")
+		importer.untilItSays(readyForCutover)
+
+		follow, nowhere := "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '%s', SOURCE_PORT = %s", toolsAt(t, clustertest.FreeAddress(t))
+		if old.mariaDB {
+			follow = "CHANGE MASTER TO MASTER_HOST = '%s', MASTER_PORT = %s"
+		}
+		m.inSession(fmt.Sprintf(follow, nowhere.host, nowhere.port) + "; START REPLICA SQL_THREAD")
+		m.cutOver(1, "STOP REPLICA")
+		m.inSession("STOP REPLICA")
+		m.cutOver(0)
+		m.expectEqual()
+	})
 }
 
 func TestMovingInListsEveryProblem(t *testing.T) {

@@ -24,7 +24,7 @@ type tableComparison struct {
 	After bound
 	Done  bool // After is the table's end
 	// Suspects counts, for each key, how often in a row it has differed with no change in the log.
-	// A table that has no key is compared as if it were one row, whose key is "".
+	// A table that has no key is compared as if it were one row, whose key is "". See also ofColumns.
 	Suspects map[string]int
 }
 
@@ -64,7 +64,7 @@ func (m *Move) resumeComparing(ctx context.Context, status inbound.Status) (_ *c
 	} else if status.Position.Before(c.done.Since) {
 		c.done.Since = status.Position
 	}
-	c.tables, err = m.source.tables(ctx)
+	c.tables, err = m.source.linkedTables(ctx)
 	return c, ofSource(err)
 }
 
@@ -90,21 +90,49 @@ func (c *comparer) noteChanges(b *batch) {
 	}
 	for _, change := range b.changes {
 		name := catalog.Fold(change.Table)
-		keys, known := c.keys[name]
 		t := c.tables[name]
-		if t == nil || len(t.columns) != change.Columns || c.count >= mostChangedKeys || known && keys == nil {
-			c.keys[name], c.count = nil, c.count-len(keys)
+		if t == nil {
+			c.suspect(name, nil, false)
 			continue
-		} else if !known {
-			keys = map[string]struct{}{}
-			c.keys[name] = keys
 		}
-		c.count -= len(keys)
-		for _, row := range change.rows {
-			keys[keyOf(t, row)] = struct{}{}
+		described := len(t.columns) == change.Columns
+		var keys []string
+		for i := 0; described && i < len(change.rows); i++ {
+			keys = append(keys, keyOf(t, change.rows[i]))
 		}
-		c.count += len(keys)
+		c.suspect(name, keys, described)
+		c.suspectChildren(t, change, described)
 	}
+}
+
+func (c *comparer) suspectChildren(t *table, change change, described bool) {
+	for _, to := range t.cascades {
+		if !described && change.Flags&inbound.HasOld != 0 {
+			c.suspect(to.child, nil, false)
+		} else if keys := to.keysOf(change); keys != nil {
+			if child := c.tables[to.child]; child == nil || len(child.key) == 0 { // its differences would add up under one key, and seem to last
+				keys = []string{""}
+			}
+			c.suspect(to.child, keys, true)
+		}
+	}
+}
+
+// suspect notes that a table has changed: at some keys if those are known, and otherwise anywhere.
+func (c *changes) suspect(table string, changed []string, known bool) {
+	keys, noted := c.keys[table]
+	c.count -= len(keys)
+	if !known || c.count+len(keys) >= mostChangedKeys || noted && keys == nil {
+		c.keys[table] = nil
+		return
+	} else if !noted {
+		keys = map[string]struct{}{}
+		c.keys[table] = keys
+	}
+	for _, key := range changed {
+		keys[key] = struct{}{}
+	}
+	c.count += len(keys)
 }
 
 // takeChanges moves Since to where the log has been applied, and reports whether anything has changed on the way.

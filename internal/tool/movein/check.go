@@ -28,6 +28,11 @@ func (s *source) check(ctx context.Context, follow bool) (problems Problems, _ e
 	needed := [][]string{{"SELECT", all}, {"SHOW VIEW", all}, {"TRIGGER", all}, {"EVENT", all}, {"SELECT ON *.*", "SHOW_ROUTINE", "EXECUTE", all}, {"RELOAD", "FLUSH_TABLES"}}
 	if follow {
 		needed = append(needed, []string{"REPLICATION SLAVE"}, []string{"REPLICATION CLIENT", "BINLOG MONITOR"})
+		if s.isMariaDB() {
+			needed = append(needed, []string{"SLAVE MONITOR"})
+		} else {
+			needed = append(needed, []string{"XA_RECOVER_ADMIN"})
+		}
 		s.checkLog(ctx, &problems)
 	}
 	for _, choices := range needed {
@@ -58,10 +63,10 @@ func (s *source) checkLog(ctx context.Context, problems *Problems) {
 			problems.add("settings binlog_do_db and binlog_ignore_db: they must be empty")
 		}
 	}
-	if s.variables["log_slave_updates"] == "OFF" {
-		if sources, _ := s.texts(ctx, "SHOW REPLICA STATUS"); len(sources) > 0 {
-			problems.add("setting log_slave_updates: it is 'OFF', and must be 'ON' in a replica")
-		}
+	if channels, err := s.channels(ctx); err != nil {
+		problems.add("SHOW REPLICA STATUS: %v", err)
+	} else if len(channels) > 0 && s.variables["log_slave_updates"] == "OFF" {
+		problems.add("setting log_slave_updates: it is 'OFF', and must be 'ON' in a replica")
 	}
 }
 

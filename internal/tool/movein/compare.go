@@ -71,7 +71,7 @@ func (f *follower) compareRound(ctx context.Context, final bool) error {
 	}
 	var queries []comparedQuery
 	for name, t := range f.done.Tables {
-		for keys := range slices.Chunk(slices.Sorted(maps.Keys(t.Suspects)), comparedKeys) {
+		for _, keys := range inChunks(t.Suspects) {
 			if keys[0] != "" || final || 0 < t.Suspects[""] && t.Suspects[""] < lastingDifference { // a busy table with no key waits
 				queries = append(queries, comparedQuery{name: name, condition: f.tables[name].among(keys), keys: keys})
 			}
@@ -87,9 +87,22 @@ func (f *follower) compareRound(ctx context.Context, final bool) error {
 	return err
 }
 
+// inChunks returns the suspects for each query. Those of one are values of the same columns.
+func inChunks(suspects map[string]int) (chunks [][]string) {
+	byColumns := map[string][]string{}
+	for _, key := range slices.Sorted(maps.Keys(suspects)) {
+		_, columns, _ := strings.Cut(key, ofColumns)
+		byColumns[columns] = append(byColumns[columns], key)
+	}
+	for _, keys := range byColumns {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(keys, comparedKeys))
+	}
+	return chunks
+}
+
 // compareSchemata describes the tables again.
 func (f *follower) compareSchemata(ctx context.Context) error {
-	theirs, err := f.source.tables(ctx)
+	theirs, err := f.source.linkedTables(ctx)
 	if err != nil {
 		return ofSource(err)
 	}
@@ -105,8 +118,7 @@ func (f *follower) compareSchemata(ctx context.Context) error {
 	for side, tables := range map[int]map[string]*table{1: theirs, -1: ours} {
 		for name, t := range tables {
 			for _, c := range t.columns {
-				kind := strings.Replace(strings.TrimSpace(c.dataType+" "+c.collation), "geometrycollection", "geomcollection", 1)
-				sides[fmt.Sprintf("%s.%s, of type %s, as column %d", name, c.name, kind, c.ordinal+1)] += side
+				sides[fmt.Sprintf("%s.%s, of type %s, as column %d", name, c.name, c.kind(), c.ordinal+1)] += side
 			}
 		}
 	}
@@ -116,6 +128,21 @@ func (f *follower) compareSchemata(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// kind is as much of a column's definition as all three servers spell alike.
+func (c column) kind() string {
+	kind := strings.Replace(c.dataType, "geometrycollection", "geomcollection", 1)
+	if c.collation != "" && c.collation != "binary" {
+		kind += " " + c.collation
+	}
+	if !c.nullable {
+		kind += " NOT NULL"
+	}
+	if c.stamped {
+		kind += " ON UPDATE CURRENT_TIMESTAMP"
+	}
+	return kind
 }
 
 // comparedQuery is for a table's suspects with some keys, or else for its next range.

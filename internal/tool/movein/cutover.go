@@ -17,6 +17,7 @@ var (
 	ErrNotFollowing = errors.New("the database has no complete copy from varve import --follow")
 	// ErrSourceWritable means that a cutover could lose writes.
 	ErrSourceWritable = errors.New("the source is not read-only")
+	errSourceFollows  = errors.New("the source is a replica, which takes writes though it is read-only: stop those of its own source, let it catch up, and run STOP REPLICA")
 	errSourceWritten  = errors.New("the source has changed though it is read-only: an administrator or replication is writing to it")
 )
 
@@ -66,6 +67,13 @@ func (s *source) checkReadOnly(ctx context.Context) error {
 	on, err := s.text(ctx, 0, "SELECT @@global.read_only")
 	if on == "0" || on == "OFF" {
 		return ErrSourceWritable
+	} else if err != nil {
+		return ofSource(err)
+	}
+	channels, err := s.channels(ctx)
+	const applierRunning = 11
+	if slices.ContainsFunc(channels, func(status []string) bool { return status[applierRunning] != "No" }) {
+		return errSourceFollows
 	}
 	return ofSource(err)
 }

@@ -83,6 +83,7 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	if err != nil {
 		return nil, ofSource(err)
 	}
+	text = withoutVersions(text, status.sqlMode&ansiQuotes != 0, r.isMariaDB())
 	s := statement{text, parse.LexQuoting(text, status.sqlMode&ansiQuotes != 0), string(e.Schema), r.isOurs}
 	if text, err = s.ours(); err == errWritesRows {
 		return nil, r.checkForeignWrite(ctx, s)

@@ -179,7 +179,9 @@ func (r *logReader) take(ctx context.Context, e *replication.BinlogEvent, outer 
 	case *replication.BeginLoadQueryEvent:
 		return errStatement("LOAD DATA")
 	default:
-		if !slices.Contains(idleEvents, e.Header.EventType) && e.Header.Flags&replication.LOG_EVENT_IGNORABLE_F == 0 {
+		if e.Header.EventType == replication.XA_PREPARE_LOG_EVENT {
+			r.commit(outer)
+		} else if !slices.Contains(idleEvents, e.Header.EventType) && e.Header.Flags&replication.LOG_EVENT_IGNORABLE_F == 0 {
 			return fmt.Errorf("the log has an event that cannot be applied: %v", e.Header.EventType)
 		}
 	}
@@ -252,6 +254,8 @@ func (r *logReader) takeQuery(ctx context.Context, e *replication.QueryEvent, h 
 	case "BEGIN":
 		r.begin()
 		return nil
+	case "XA":
+		return r.takeXA(savepoint, h)
 	case "SAVEPOINT":
 		r.savepoints[strings.ToLower(savepoint)] = r.at.Part
 		return nil
@@ -281,6 +285,19 @@ func (r *logReader) takeQuery(ctx context.Context, e *replication.QueryEvent, h 
 		r.cut()
 	} else if def != nil {
 		r.replay(&batch{definition: def})
+	}
+	return nil
+}
+
+// takeXA passes over another database's XA transaction. Its rows precede its XA END, and none was prepared before the snapshot.
+func (r *logReader) takeXA(command string, h *replication.EventHeader) error {
+	switch verb, _, _ := strings.Cut(command, " "); {
+	case verb == "START":
+		r.begin()
+	case verb != "END":
+		r.commit(h)
+	case r.at.Part != r.savepoints[""]:
+		return errors.New("an XA transaction has written to the database, and cannot be followed")
 	}
 	return nil
 }

@@ -60,3 +60,17 @@ func TestWhatTheLogChangesIsComparedAgain(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestTheChildrenOfAChangedKeyAreComparedAgain(t *testing.T) {
+	id, foreign := []column{{name: "id"}}, []column{{name: "parent"}}
+	c := &comparer{tables: map[string]*table{
+		"parent": {columns: id, key: id, cascades: []cascade{{"keyed", foreign, id}, {"keyless", foreign, id}}}, "keyed": {key: id}, "keyless": {},
+	}}
+	c.takeChanges()
+	update := inbound.Change{Table: "parent", Columns: 1, Flags: inbound.HasOld | inbound.HasNew}
+	c.noteChanges(&batch{changes: []change{{Change: update, rows: [][]any{{1}, {1}, {2}, {3}}}}})
+	const want = "map[2\x00`parent`:{} 3\x00`parent`:{}] map[:{}]"
+	if got := fmt.Sprint(c.keys["keyed"], c.keys["keyless"]); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

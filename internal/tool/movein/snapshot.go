@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
@@ -53,7 +54,7 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects []object) 
 		return execute(ctx, readers[i], "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY")
 	})
 	if err == nil && m.Follow {
-		s.position, err = m.source.end(ctx)
+		s.position, err = m.source.endOfAll(ctx)
 	}
 	if err != nil {
 		return err
@@ -76,6 +77,15 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects []object) 
 		s.position, err = m.source.locate(ctx, s.position)
 	}
 	return err
+}
+
+// endOfAll is end, unless an XA transaction is prepared. Its rows would be neither in a snapshot, nor in the log after that.
+func (s *source) endOfAll(ctx context.Context) (inbound.Position, error) {
+	prepared, err := s.texts(ctx, "XA RECOVER")
+	if err != nil || len(prepared) > 0 {
+		return inbound.Position{}, cmp.Or(err, fmt.Errorf("%w by a prepared XA transaction, which XA RECOVER lists", errTryAgain))
+	}
+	return s.end(ctx)
 }
 
 // isOfSchemaChange reports whether a query of the source may have failed because DDL has just run there.

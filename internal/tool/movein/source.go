@@ -119,6 +119,19 @@ func (s *source) isOurs(name string) bool {
 	return name == s.database || strings.EqualFold(name, s.database) && s.variables["lower_case_table_names"] != "0"
 }
 
+// channels returns a row of SHOW REPLICA STATUS for each server that the source is a replica of.
+func (s *source) channels(ctx context.Context) ([][]string, error) {
+	if !s.isMariaDB() {
+		return s.texts(ctx, "SHOW REPLICA STATUS")
+	}
+	const extraColumns = 2
+	rows, err := s.texts(ctx, "SHOW ALL REPLICAS STATUS")
+	for i := range rows {
+		rows[i] = rows[i][extraColumns:]
+	}
+	return rows, err
+}
+
 // logStatus returns the file, the offset, and the lists of the databases that are and are not logged.
 func (s *source) logStatus(ctx context.Context) ([]string, error) {
 	query := "SHOW BINARY LOG STATUS"

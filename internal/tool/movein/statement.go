@@ -3,6 +3,7 @@ package movein
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,21 @@ type statement struct {
 	tokens  []parse.Token
 	current string // the database of the session that ran it
 	isOurs  func(database string) bool
+}
+
+// versionComment matches the beginning of one, by whether the server is MariaDB.
+var versionComment = map[bool]*regexp.Regexp{false: regexp.MustCompile(`/\*!\d{5,6}`), true: regexp.MustCompile(`/\*M?!(\d{5,6})?`)}
+
+// withoutVersions makes SQL of every version comment. The source has run them all, since it logs the others as plain comments.
+func withoutVersions(text string, ansiQuotes, mariaDB bool) string {
+	edits, from := parse.Edits{}, 0
+	for _, t := range append(parse.LexQuoting(text, ansiQuotes), parse.Token{Start: len(text)}) {
+		for _, at := range versionComment[mariaDB].FindAllStringIndex(text[from:t.Start], -1) {
+			edits[parse.Extent{Start: from + at[0], End: from + at[1]}] = "/*! "
+		}
+		from = t.End()
+	}
+	return edits.Apply(text)
 }
 
 // errWritesRows is the verdict on any statement that is not known to leave rows alone.
@@ -42,8 +58,6 @@ func (s statement) ours() (string, error) {
 	switch verb := s.at(0); {
 	case len(s.tokens) == 0, verb.Is("grant", "revoke", "flush", "analyze", "optimize", "repair"), verb.Is("set") && s.at(1).Is("password", "default"):
 		return "", nil
-	case verb.Is("xa"):
-		return "", errors.New("the log has an XA transaction, which cannot be followed")
 	case verb.Is("truncate") && !s.at(1).Is("table"):
 		return s.ofObject(0)
 	case !verb.Is("create", "alter", "drop", "rename", "truncate"):
@@ -115,7 +129,7 @@ func (s statement) names(kind int) []objectName {
 	for i := last.end; s.at(0).Is("alter") && i < len(s.tokens); i++ {
 		if s.at(i).Is("rename") && s.at(i+1).Is("to", "as") {
 			names = append(names, s.nameAt(i+2))
-		} else if s.at(i).Is("rename") && !s.at(i+1).Is("column", "index", "key") {
+		} else if s.at(i).Is("table") || s.at(i).Is("rename") && !s.at(i+1).Is("column", "index", "key") { // a table can trade places with a partition
 			names = append(names, s.nameAt(i+1))
 		}
 	}

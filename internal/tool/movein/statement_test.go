@@ -17,6 +17,7 @@ func TestAStatementIsAppliedPassedOverOrRefused(t *testing.T) {
 		{"other", "ALTER TABLE t ADD n INT, RENAME TO shop.t", "spans two"},
 		{"shop", "RENAME TABLE a TO b, other.c TO a", "spans two"},
 		{"other", "CREATE TABLE shop.t LIKE t", "spans two"},
+		{"other", "ALTER TABLE t EXCHANGE PARTITION p WITH TABLE shop.t", "spans two"},
 		{"other", "CREATE TABLE t LIKE shop.t", passedOver},
 		{"other", "CREATE TABLE shop (id INT)", passedOver},
 		{"other", "CREATE UNIQUE INDEX i USING BTREE ON shop.t (n)", asItIs},

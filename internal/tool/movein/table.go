@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
@@ -21,12 +22,13 @@ type table struct {
 	columns        []column
 	key            []column // of the primary key, or else of a unique one with no NULL; none if it has neither
 	rows, rowBytes int64    // estimates
+	cascades       []cascade
 }
 
 type column struct {
 	ordinal                            int
 	name, dataType, charset, collation string
-	nullable                           bool
+	nullable, stamped                  bool
 	unsignedBits                       int // of an unsigned integer, or of what is read as one
 	paddedBytes                        int // of a BINARY
 }
@@ -41,7 +43,7 @@ func (s server) tables(ctx context.Context) (map[string]*table, error) {
 	var listed [3][][]string
 	for i, query := range []string{
 		"SELECT TABLE_NAME, TABLE_ROWS, AVG_ROW_LENGTH FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_TYPE = 'BASE TABLE'",
-		`SELECT TABLE_NAME, COLUMN_NAME, DATA_TYPE, CHARACTER_SET_NAME, COLLATION_NAME, IS_NULLABLE, COLUMN_TYPE, CHARACTER_OCTET_LENGTH
+		`SELECT TABLE_NAME, COLUMN_NAME, DATA_TYPE, CHARACTER_SET_NAME, COLLATION_NAME, IS_NULLABLE, COLUMN_TYPE, CHARACTER_OCTET_LENGTH, EXTRA
 			FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? ORDER BY ORDINAL_POSITION`,
 		`SELECT TABLE_NAME, COLUMN_NAME, SEQ_IN_INDEX FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = ? AND NON_UNIQUE = 0
 			ORDER BY INDEX_NAME <> 'PRIMARY', INDEX_NAME, SEQ_IN_INDEX`,
@@ -74,6 +76,7 @@ func (s server) tables(ctx context.Context) (map[string]*table, error) {
 
 func (t *table) addColumn(row []string) {
 	c := column{ordinal: len(t.columns), name: row[0], dataType: row[1], charset: row[2], collation: row[3], nullable: row[4] == "YES"}
+	c.stamped = strings.Contains(row[7], "on update")
 	switch {
 	case slices.Contains(readAsNumbers, c.dataType):
 		c.unsignedBits = 64
@@ -154,12 +157,16 @@ func keyOf[V any](t *table, row []V) string {
 	return joinColumns(t.key, func(c column) string { return c.literal(row[c.ordinal]) })
 }
 
-// among returns a condition for the rows with some keys.
+// among returns a condition for the rows with some keys, all of the same columns.
 func (t *table) among(keys []string) string {
-	if len(t.key) == 0 {
+	literals, columns := make([]string, len(keys)), ""
+	for i, key := range keys {
+		literals[i], columns, _ = strings.Cut(key, ofColumns)
+	}
+	if columns = cmp.Or(columns, joinColumns(t.key, column.quoted)); columns == "" {
 		return "TRUE"
 	}
-	return fmt.Sprintf("(%s) IN ((%s))", joinColumns(t.key, column.quoted), strings.Join(keys, "), ("))
+	return fmt.Sprintf("(%s) IN ((%s))", columns, strings.Join(literals, "), ("))
 }
 
 // bound is the literals of a key, or nil for either end of the table.
