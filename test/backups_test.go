@@ -223,7 +223,7 @@ func TestRecoveryIntoAPopulatedClusterOpensNoTenantToAnother(t *testing.T) {
 			"GRANT SELECT ON shop.* TO X_app;GRANT SELECT ON shop.photo TO X_member;GRANT reader TO X_member;GRANT SELECT ON *.* TO X_auditor", "X", name), ";")...)
 	}
 	east.varve(0, "", "backup", "--all", "--to", url)
-	west.varve(0, "shop exists here", "recover", "--all", "--from", url)
+	west.varve(0, "lacks its grants on shop.*shop exists here.*but keep it", "recover", "--all", "--from", url)
 	west.varve(0, "east exists here", "recover", "--all", "--from", url)
 	const denied = "Error 1044"
 	for _, c := range [][3]string{
@@ -263,6 +263,26 @@ func TestAClusterIsNotBackedUpIntoItsOwnStore(t *testing.T) {
 	s.varve(2, "own store", "backup", "shop", "--to", own)
 	s.varve(2, "own store", "backup", "--all", "--to", own+"/inner")
 	s.varve(0, "backed up", "backup", "shop", "--to", own+"-2")
+}
+
+func TestABackupThatIsScatteredOverTheNodesFails(t *testing.T) {
+	rig := clustertest.Start(t, "--latency", "1ms")
+	etcd, err := rig.StartEtcd(t.Context(), clustertest.FreeAddress(t))
+	must(t, err)
+	var s site
+	for _, name := range []string{"one", "two"} {
+		t.Chdir(t.TempDir())
+		node := clustertest.StartNode(t, rig, name, etcd.Join(name)...)
+		s = site{t, rig, node, clustertest.Connect(t, node.MySQL, "")}
+		s.commit("CREATE DATABASE IF NOT EXISTS shop")
+	}
+	s.varve(0, "", "move", "shop", "--to", "one")
+	for _, follow := range []string{"--follow=false", "--follow"} {
+		out, err := rig.Command("admin", "backup", "--all", follow, "--to", "file:///proc/self/cwd/vault", "--server", s.MySQL).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "not the same directory") {
+			t.Fatalf("with %s it gave %v:\n%s", follow, err, out)
+		}
+	}
 }
 
 var writeBackup = flag.Bool("write-backup", false, "have TestAnOldBackupIsRecovered write its sample, which must not exist")

@@ -26,7 +26,9 @@ type backupRun struct {
 	admin      anyNode
 	to, retain string
 	follow     bool
-	worked     atomic.Bool // some call has, so the command line is right
+	worked     atomic.Bool            // some call has, so the command line is right
+	mark       atomic.Pointer[string] // the first that a node has seen: see backup.Store.Mark
+	scattered  atomic.Bool            // some node has seen another
 }
 
 func newBackupCommand() *cobra.Command {
@@ -102,7 +104,18 @@ func (b *backupRun) call(ctx context.Context, subject, name string, args ...any)
 		return again
 	}, name, args...)
 	b.worked.CompareAndSwap(false, err == nil)
+	if len(rows) > 0 && !b.mark.CompareAndSwap(nil, new(rows[0]["mark"])) && *b.mark.Load() != rows[0]["mark"] {
+		b.scattered.Store(true)
+	}
+	if b.scattered.Load() {
+		return nil, usageError("%s is not the same directory on every node, so none has the whole backup", b.to)
+	}
 	return rows, err
+}
+
+// leave makes a last round for a database that has lost its name, so that it is not thought to lag.
+func (b *backupRun) leave(ctx context.Context, id string) {
+	b.admin.insist(ctx, isFailover, "backup", id, b.to, b.retain)
 }
 
 // rounds makes one round, or with --follow any number, and reports each.
@@ -139,7 +152,11 @@ func (b *backupRun) one(ctx context.Context, database string) (any, string, erro
 		return describeCopying(rows)
 	})()
 	err := b.rounds(ctx, func() ([]map[string]string, error) { return b.round(ctx, database, database) }, func(row map[string]string) {
-		if before := last.Swap(&row); b.follow && (before == nil || (*before)["last_commit"] != row["last_commit"]) {
+		before := last.Swap(&row)
+		if before != nil && (*before)["id"] != row["id"] {
+			go b.leave(ctx, (*before)["id"])
+		}
+		if b.follow && (before == nil || (*before)["last_commit"] != row["last_commit"]) {
 			b.cmd.PrintErrf("%s; %v behind\n", describeRound(row), lagOf(row).Round(100*time.Millisecond))
 		}
 	})

@@ -65,8 +65,7 @@ func (f *fleetBackup) keepTo(ctx context.Context, databases []map[string]string)
 	for id, stop := range dropped {
 		stop()
 		delete(f.stops, id)
-		// One more round copies its last commits, and tells it that nothing follows any longer.
-		f.followers.Go(func() { f.call(ctx, id, "backup", id, f.to, f.retain) })
+		f.followers.Go(func() { f.leave(ctx, id) })
 	}
 }
 

@@ -34,7 +34,8 @@ STORE_URL may also be a cluster's bucket that something else has replicated, in 
 replication first. NEW then has the last commit that is whole there, and the command says what is lost.
 
 With --all in place of DB and --as, it recovers the accounts, and every database under its own name.
-It leaves alone those that this cluster has already, so if it is interrupted, run it again.`,
+It leaves alone those that this cluster has already, so if it is interrupted, run it again.
+Grants that would reach those are left out, and listed.`,
 		Example: `  varve recover shop --from s3://fernleaf-west/varve --as shop
   varve recover shop --from s3://fernleaf-west/varve --as shop_before --to 2027-01-04T09:30:00Z
   varve recover --all --from s3://fernleaf-west/varve`,

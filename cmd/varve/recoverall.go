@@ -37,7 +37,11 @@ func (r *recoveryRun) everything(ctx context.Context) (any, string, error) {
 	if err != nil {
 		r.cmd.PrintErrln(text)
 	}
-	return recovered, text + r.describeNeed(), err
+	text += r.describeNeed()
+	if slices.ContainsFunc(recovered, func(row map[string]string) bool { return row["id"] == "" }) {
+		text += "\nbut keep it if a database that was left alone did not come from there"
+	}
+	return recovered, text, err
 }
 
 func (r *recoveryRun) beginAll(ctx context.Context, databases []backup.Entry) (recovered []map[string]string, lines []string, failures []error) {

@@ -21,11 +21,11 @@ import (
 func (p *Process) backupCommands() map[string]session.Command {
 	progress := []string{"done_bytes", "total_bytes"}
 	return map[string]session.Command{
-		"backup": {Args: 2, Optional: 2, Run: p.withURL(1, p.backup),
-			Columns: []string{"name", "id", "last_commit", "last_commit_time", "until", "periods", "copied_bytes"}},
+		"backup": {Args: 2, Optional: 2, Run: p.withMark(1, p.backup),
+			Columns: []string{"name", "id", "last_commit", "last_commit_time", "until", "periods", "copied_bytes", "mark"}},
 		"recover": {Args: 3, Optional: 2, Run: p.withURL(1, p.logged("recover", p.recoverDatabase)),
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "source_id", "lost", "grants"}},
-		"backup_accounts":  {Args: 1, Columns: []string{"name", "id"}, Run: p.withURL(0, p.storeRoster)},
+		"backup_accounts":  {Args: 1, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.storeRoster)},
 		"recover_accounts": {Args: 1, Optional: 1, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},
 		"backup_progress": {Args: 2, Columns: progress, Run: p.withURL(1, func(ctx context.Context, args []string) ([][]string, error) {
 			return progressRow(p.lifecycleManager.BackupProgress(ctx, args[0], args[1]))
@@ -63,6 +63,25 @@ func (p *Process) withURL(argument int, run procedure) procedure {
 		rows, err := run(ctx, args)
 		if errors.Is(err, backup.ErrRefused) || errors.Is(err, objstore.ErrRejected) {
 			err = sqlerr.WrongArguments.New("%v", err)
+		}
+		return rows, err
+	})
+}
+
+// withMark is withURL, and ends each row with the store's mark.
+func (p *Process) withMark(argument int, run procedure) procedure {
+	return p.withURL(argument, func(ctx context.Context, args []string) ([][]string, error) {
+		store, err := p.lifecycleManager.Env.Stores.At(ctx, args[argument])
+		if err != nil {
+			return nil, err
+		}
+		rows, err := run(ctx, args)
+		if err != nil {
+			return nil, err
+		}
+		mark, err := store.Mark(ctx)
+		for i := range rows {
+			rows[i] = append(rows[i], mark)
 		}
 		return rows, err
 	})

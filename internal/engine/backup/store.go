@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,6 +104,21 @@ func (s *Store) probe(ctx context.Context) (err error) {
 		s.probed.Store(err == nil)
 	}
 	return err
+}
+
+// Mark tells a directory from another that has the same path on another node. Any other store has none.
+func (s *Store) Mark(ctx context.Context) (mark string, _ error) {
+	if !strings.HasPrefix(s.URL, "file://") {
+		return "", nil
+	}
+	err := s.WhileAnswering(ctx, func(ctx context.Context) error {
+		first, err := chain[Link, *Link]{s, "mark/"}.update(ctx, func(l *Link) bool { return l.Number == 0 })
+		if err == nil {
+			mark = first.Nonce
+		}
+		return err
+	})
+	return mark, err
 }
 
 func (s *Store) after(d time.Duration) base.Timestamp { return base.TimestampOf(s.clock.Wall().Add(d)) }
