@@ -55,7 +55,26 @@ Stopping at the last manifest would be safe, but would always lose up to 10 s. S
 
 - A search that failed on the newest manifest's ledger kept what that manifest vouched for, and so returned an index's switch without the index. One seed in about 570 showed it. The first test that staged it passed without the fix.
 - A crash between a mirror and its pack left the mirror for ever, since the inventory ignored mirrors.
-- Its own first guess was wrong: that a commit older than the delay of replication must be recovered. The deletion of a segment can overtake its archive, so it now asks whether any object has the commit.
+- Its own first guess was wrong: that a commit older than the delay of replication must be recovered. The deletion of a segment can overtake its archive, which was traced later, in one seed of 300: with a delay of 5 s, the commit was 5.4 s old, its archive 1.3 s, and its segment's deletion 0.9 s. No object in the replica had it. A test now stages that.
+  The first excuse, that the checker found the commit nowhere in the replica, would have passed everything once its decoder fell behind a format. So it must also find the commit at the source.
+
+## What trying to break it found
+
+The copying held. In one run three nodes took writes, images and index builds on a branch of two dropped ancestors, with a feed, a replica and a retention of 10 s. Two followers wrote to a faulty store, while owners were killed and paused.
+Ten recoveries, read with both other stores gone, matched the clients' record, apart from rows with a commit in doubt. No bytes of a neighbour were in the backup. The faults were all around it, where **a name was taken for the thing that it had named**:
+
+- **`recover --all` replayed grants by name.** In a populated cluster that leaked four ways: a role here got the backup's rights, and the backup's accounts got a role here, a database here that had been "left alone", and everything through `*.*`.
+
+  | option | why not |
+  |---|---|
+  | Compare passwords, as at first. | Roles have none, and it stops only the first way. |
+  | Refuse a populated cluster. | The operator's own new account would block a recovery. |
+  | Store what the first run found. | What is created between two runs is mistaken. |
+  | **Make all accounts in one change, before any database.** | Chosen: whatever exists then is another's. It is bounded by the largest commit. 100,000 accounts took 12 s, in one run. |
+
+- **`--all --to` took the newest list of databases.** After they had all been dropped, it recovered none, and said that the backup could go.
+- **A `file://` path that differed between nodes** gave each its own part, and the command said that all was backed up. Each round now returns its directory's mark, and a run compares them. Separate runs are not compared.
+- **The lag was a property of open databases**, so a dead follower's alert ended when the database went idle. One that lags now stays open, and the collector reopens it after a restart. A database that was created after the follower died still raises none.
 
 ## Figures
 
