@@ -24,9 +24,10 @@ const (
 	calmAfter = 500 * time.Millisecond
 	// maxRound is short, or a round would begin so many transactions that their later statements filled Go's queues.
 	maxRound = 3 * slice
-	// Rounds are usually far shorter, so that the transactions which are open fit in a processor's cache. One dispatcher
-	// begins them all, so they are longer on many processors. See journal/point-statements.md.
-	minRound, minRoundEach = 200 * time.Microsecond, 40 * time.Microsecond
+	// On up to fewProcessors, rounds are usually far shorter, so that the transactions which are open fit in a processor's cache.
+	// On more, that has shown no gain. See journal/point-statements.md.
+	minRound      = 200 * time.Microsecond
+	fewProcessors = 2
 )
 
 // Dispatch shares the processors until ctx ends.
@@ -106,6 +107,7 @@ func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
 			s.beginRound(roundAfter(s.awaitIdle(m), processors))
 			if now := s.now(); now-reviewed >= reviewEvery {
 				processors = m.Processors()
+				s.wide.Store(processors > fewProcessors)
 				s.review(now, m.Worked()-workedBefore, processors*int((now-reviewed)/refusalEvery))
 				reviewed = now
 			}
@@ -116,7 +118,10 @@ func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
 // roundAfter returns the length of a round. If other work, such as a checkpoint, keeps every processor for long, rounds are few, and
 // so must be longer. Reading and answering statements takes several times as long as their turns, and must not count as such work.
 func roundAfter(gap time.Duration, processors int) time.Duration {
-	return min(max((gap-maxRound)/8, minRound, minRoundEach*time.Duration(processors)), maxRound)
+	if processors > fewProcessors {
+		return min(max(gap/2, slice), maxRound)
+	}
+	return min(max((gap-maxRound)/8, minRound), maxRound)
 }
 
 func (s *Shares) beginQueue() {
