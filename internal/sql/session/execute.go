@@ -87,11 +87,12 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.beginExecution(req, planning, s.run.Effects&rerun.CommittedFirst)
-	out := output.NewBuffer(s.memory.Account, output.Options{Stream: stream, Sender: s.tx, WireOnly: stream != nil, Hashed: s.tx.mode.Open() && !s.tx.log.lost})
+	out := &s.out
+	*out = output.NewBuffer(s.memory.Account, output.Options{Stream: stream, Sender: s.tx, WireOnly: stream != nil, Hashed: s.tx.mode.Open() && !s.tx.log.lost})
 	if err := s.awaitTurn(ctx, req); err != nil {
 		return nil, err
 	}
-	err := s.step(ctx, &out)
+	err := s.step(ctx, out)
 	if refusal := s.admission.End(); refusal != nil {
 		err = refusal
 	}
@@ -112,7 +113,7 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 		}
 		return nil, s.tx.unanswerable(unnoted)
 	}
-	return out.Batch, s.prepareReply(req, &out, err)
+	return out.Batch, s.prepareReply(req, out, err)
 }
 
 // prepareReply returns a statement's outcome once that may be told: it has been logged for a replay and confirmed, or committed.
