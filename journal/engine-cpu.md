@@ -2,7 +2,7 @@
 
 A sale is six round trips. On one saturated core, sockets need 63-75 µs of it, and release 0.2.0 took 420-440. Everything below SQL took about 120 µs,
 though the same code takes 25 in a benchmark with warm caches. The aims were 50 µs for that part, and 40,000 commits a second for one database on 8 cores.
-**Both were missed:** it takes 68-80 µs, and 8 cores make 19,000-20,000.
+**Both were missed:** it takes 68-80 µs, and 8 cores make 19,000-20,000. The later [reordering](point-statements.md#the-order-of-the-work) did not help on 8 cores.
 
 ## Method
 

@@ -4,27 +4,32 @@ The goal was twice MariaDB's commits per core. This page is about all that lies 
 
 ## The result
 
-These are µs for each commit, with the engine's gains included, from three runs of `scripts/bench-cpu` on an idle machine of 32 cores. Twelve servers ran at once, which makes every figure larger.
-In the runs in italics the host took up to a third of the time, and the ratios flatter Varve. A dash is a run in which MariaDB failed to install.
+These are µs for each commit on one saturated core, from three runs of `scripts/bench-cpu` on a machine of 32 cores. Sixteen servers ran at once, which makes every figure larger.
+The host also withheld about a sixth of the time, and in the third run, in italics, a third. That flatters Varve, so the ratios leave the third run out, and even so may be high.
 
-| | release 0.2.0 | 9967f08a | MariaDB 10.11 | MySQL 8.4 | commits per core against MariaDB, in the quiet runs |
+| | 1fb1e0fd | with [the work reordered](#the-order-of-the-work) | MariaDB 10.11 | commits per core against MariaDB, before | after |
 |---|---|---|---|---|---|
-| sale, prepared | *816, 868*, 575 | *575, 553*, 352 | *911, 910*, - | *1,192, 1,311*, 758 | see below |
-| sale, text | *895*, 721, 774 | *591*, 472, 462 | *1,160*, 534, 512 | *1,563*, 949, 935 | 1.13, 1.11 |
-| mix, prepared | *1,413, 1,527*, 809 | *951, 802*, 500 | *1,283*, -, 698 | *1,699, 1,556*, 1,092 | 1.40 |
-| mix, text | *2,235*, 1,033, 1,032 | *867*, 626, 610 | -, 823, 810 | *2,177*, 1,374, 1,228 | 1.31, 1.33 |
-| `CALL`, prepared | *957, 780*, 524 | *498, 474*, 309 | *671, 606*, 354 | *834, 848*, 600 | 1.15 |
-| `CALL`, text | *985*, 689, 616 | *525*, 449, 354 | *635*, 417, 384 | *1,093*, 685, 641 | 0.93, 1.08 |
+| sale, prepared | 536, 426, *725* | 502, 389, *613* | 616, 539, *1,079* | 1.15, 1.27 | 1.23, 1.39 |
+| sale, text | 562, 449, *712* | 549, 434, *680* | 700, 578, *1,090* | 1.25, 1.29 | 1.28, 1.33 |
+| mix, prepared | 737, 606, *1,065* | 613, 578, *953* | 840, 765, *1,346* | 1.14, 1.26 | 1.37, 1.32 |
+| mix, text | 798, 655, *1,028* | 732, 615, *1,013* | 908, 804, *1,632* | 1.14, 1.23 | 1.24, 1.31 |
+| one packet | 1,944, 1,638, *4,551* | 598, 385, *616* | 600, 575, *818* | 0.31, 0.35 | 1.00, 1.49 |
+| `CALL`, text | | 387, 412, *548* | | | |
 
     --photos 100000 --accounts 20000 --warmup 14s --duration 9s [--text]
     the mix: --workload mix --images 0, with NODE=--pipeline-hot-rows
-    CALL:    --workload mix --images 0 --sale call --reads 0
+    CALL:    --workload mix --images 0 --sale call --reads 0, and likewise --sale packet
 
 The mix has pipelining because, on the defaults, its hottest row is the limit and not the CPU.
-On the busy machine, in pairs, the prepared sale took 314, 377, 316 µs, against MariaDB's 285, 323, 236.
+In pairs on a busy machine, the ratios after were 1.37 and 1.21 for the prepared sale, 1.30 and 1.37 as text, 1.46 and 1.42 for the mix, and 1.03 and 0.97 for the mix as text.
 
-At part load a commit costs more. At 7aa11cd2, the mix with provisional reads at 5,000 a second took 937-941 µs on 8 cores (release 0.2.0: 1,068-1,114).
-Four cores made 4,775-4,803 a second (2,705-3,218), where the goal was 5,000 on two. We did not lower the governor's least number of cores.
+So the reordering gained 1 to 17% in all, where its parts had promised a fifth. We do not know why. The later build also has other features.
+Earlier, on a quieter host, 9967f08a made 1.5 to 1.7 times the commits of release 0.2.0, and 1.5 to 2.2 times those of MySQL 8.4. Against MariaDB it had 1.1 as text, 1.3 to 1.4 on the mix and 0.9 to 1.15 for a `CALL`.
+In pairs on the busy machine its prepared sale had 0.75 to 0.9.
+
+At part load a commit costs more: at 2,500 sales a second, 297, 360 and 388 µs on one, two and three processors, against about 190 when one is saturated.
+The goal was the mix at 5,000 a second on two cores, with a p99 of 170 ms. On the busy machine two cores held that rate once, with a p99 of 687 ms (1fb1e0fd: 1,225). On the withheld host even four did not.
+We did not lower the governor's least number of cores. It counts spinning as work, so at that load it would stay at eight anyway.
 
 ## Where the time goes
 
@@ -87,6 +92,9 @@ These are µs for a sale, each pair from one process that switched between the t
 | After a slow reply the socket is told to delay its acknowledgements again | 212 → 204. Reads: 9.1% → 4.2%. |
 
 The last was hidden in the cost of `read`. Once a reply has taken 40 ms, as every commit does, Linux stops treating the connection as interactive, and acknowledges the next command in a packet of its own.
+
+On two cores these three together gained 0 and 4%. On eight, with rounds of 0.32 ms and a host that withheld much of the time, commits a second went 10,477 → 8,084, 3,737 → 3,967 and 8,334 → 6,307.
+We guess that a session seldom returns to the same core. So **short rounds and gathered replies are only for one or two processors.** Eight were not measured again.
 
 Only a tenant with 16 statements waiting has its replies gathered. A quiet neighbour would gain nothing for its delay, and at part load batches had one reply, and cost 4 to 11% more.
 
