@@ -93,6 +93,17 @@ Reading the code gave one more. A replica is always `read_only`, so its cutover 
 So a parent's old and new key become suspects of the child, by the foreign key's columns, which always have an index. That covers one level, and a row that was set to NULL only by its absence.
 A child with no key is compared whole at the cutover. We first searched it by the foreign key too, and under load its passing differences added up to a false `NOT READY`.
 
+**Grandchildren.** Their foreign keys are in the children, which are gone from both servers by the time we compare. These were weighed on paper.
+
+| way | against it |
+|---|---|
+| Read the children before sending each step | A round trip in the path that limits catching up. It misses what the steps in flight do, and cannot be repeated after a restart. |
+| Read them `AS OF` the last round | No version is known to match a position, and history may be off. |
+| Compare every further table whole at the cutover | One deleted customer would stop writes for as long as it takes to read all order lines. |
+| **That, unless the foreign key is of integers** | Chosen. It trusts both servers to agree on which integers are equal. A large table under a key of text pays in full. |
+
+The mark is in the stored note, since the log that caused it is not read again.
+
 **XA in another database** stopped every import from that server. Its rows precede its `XA END`, so it is known by then whether any is ours. Remembering each XID until its commit fails when a reader resumes between the two.
 Only one that was prepared before the snapshot can hide rows, so the snapshot is taken again until `XA RECOVER` is empty. That costs a privilege.
 
@@ -105,6 +116,5 @@ These found nothing: savepoints, the statements of gh-ost and pt-online-schema-c
 ## Left open
 - An interrupted first copy begins anew. To resume it, each range would need a position of its own, and the log would be filtered by range.
 - Dates inside a document become strings. The log has their types, but `SELECT` does not.
-- A cascade's grandchildren are not compared again.
 - One table cannot be copied again. So DDL that only MariaDB has, such as `ADD COLUMN IF NOT EXISTS`, costs the whole import. So does adding an `AUTO_INCREMENT` key, since each server numbers the rows in its own order.
 - Nothing larger than 1.5 GB has been copied.

@@ -456,6 +456,24 @@ func TestMovingInComparesWhatCascades(t *testing.T) {
 	})
 }
 
+// MySQL's cascade from a VARCHAR misses a CHAR. The second cutover has only the note to say that there was one.
+func TestMovingInComparesWhatCascadesFurther(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMySQL(t), startLoneNode(t), "shop")
+	m.inSession(`CREATE TABLE a (id INT PRIMARY KEY, up INT, FOREIGN KEY (up) REFERENCES a (id) ON DELETE CASCADE); INSERT INTO a VALUES (1, NULL), (2, 1);
+		CREATE TABLE b (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES a (id) ON DELETE CASCADE); INSERT INTO b VALUES (2);
+		CREATE TABLE c (k VARCHAR(9) PRIMARY KEY, b INT, FOREIGN KEY (b) REFERENCES b (id) ON DELETE CASCADE); INSERT INTO c VALUES ('x', 2);
+		CREATE TABLE d (id INT PRIMARY KEY, k CHAR(9), FOREIGN KEY (k) REFERENCES c (k) ON DELETE CASCADE); INSERT INTO d VALUES (1, 'x'), (2, NULL)`)
+	importer := m.start("--follow").untilItSays(readyForCutover)
+	m.inSession("DELETE FROM a WHERE id = 1")
+	m.cutOver(1, "table d differs in 1 ")
+	importer.until("it has noted the cascade", func() bool { return strings.Contains(string(m.status().Note), `"Doubted":true`) }).kill()
+	m.cutOver(1, "table d differs in 1 ")
+	m.inSession("SET sql_log_bin = 0; DELETE FROM d WHERE id = 1")
+	m.cutOver(0)
+	m.expectEqual()
+}
+
 func TestMovingInWaitsForWritesThatAreStillToCome(t *testing.T) {
 	fromEachServer(t, func(t *testing.T, old oldServer, node string) {
 		m := newMoving(t, old, node, "shop")

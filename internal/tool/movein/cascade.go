@@ -45,6 +45,12 @@ func (s *source) linkedTables(ctx context.Context) (map[string]*table, error) {
 	return tables, err
 }
 
+// mayDiffer reports whether the servers could find different children. A foreign key to integers
+// must have their very type, and has no collation, padding or precision to disagree on.
+func (c cascade) mayDiffer() bool {
+	return slices.ContainsFunc(c.referenced, func(c column) bool { return integerBits[c.dataType] == 0 })
+}
+
 // keysOf returns the foreign keys that a change to parents takes from their children, and those that it may give them.
 func (c cascade) keysOf(parents change) (keys []string) {
 	if parents.Flags&inbound.HasOld == 0 || parents.Flags&inbound.NoCascades != 0 {

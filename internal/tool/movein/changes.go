@@ -14,7 +14,7 @@ import (
 // comparison is what is known to be equal. It is the importer's note.
 //
 // Invariant: each row of a table up to its After was once found equal on both servers, and the
-// log has not changed it between then and Since, unless it is among the Suspects.
+// log has not changed it between then and Since, unless it is among the Suspects or the table is Doubted.
 type comparison struct {
 	Since  inbound.Position
 	Tables map[string]*tableComparison // by their names in lower case
@@ -26,6 +26,7 @@ type tableComparison struct {
 	// Suspects counts, for each key, how often in a row it has differed with no change in the log.
 	// A table that has no key is compared as if it were one row, whose key is "". See also ofColumns.
 	Suspects map[string]int
+	Doubted  bool // a cascade may have changed rows whose keys are unknown, so the cutover compares them all
 }
 
 // mostChangedKeys bounds memory. A table that would add to so many is compared anew.
@@ -46,12 +47,17 @@ type comparer struct {
 // changes is what the log has done since it was last taken into the comparison.
 type changes struct {
 	keys      map[string]map[string]struct{} // by table; nil for one that must be compared anew
+	doubted   map[string]bool
 	count     int
 	redefined bool
 }
 
+func noChanges() changes {
+	return changes{keys: map[string]map[string]struct{}{}, doubted: map[string]bool{}}
+}
+
 func (m *Move) resumeComparing(ctx context.Context, status inbound.Status) (_ *comparer, err error) {
-	c := &comparer{stale: true, changes: changes{keys: map[string]map[string]struct{}{}}}
+	c := &comparer{stale: true, changes: noChanges()}
 	usable := json.Unmarshal(status.Note, &c.done) == nil
 	if usable && c.done.Since.File != status.Position.File {
 		_, err = m.source.locate(ctx, c.done.Since)
@@ -109,12 +115,29 @@ func (c *comparer) suspectChildren(t *table, change change, described bool) {
 	for _, to := range t.cascades {
 		if !described && change.Flags&inbound.HasOld != 0 {
 			c.suspect(to.child, nil, false)
+			c.doubtBelow(to.child, map[string]bool{})
 		} else if keys := to.keysOf(change); keys != nil {
 			if child := c.tables[to.child]; child == nil || len(child.key) == 0 { // its differences would add up under one key, and seem to last
 				keys = []string{""}
 			}
 			c.suspect(to.child, keys, true)
+			c.doubtBelow(to.child, map[string]bool{})
 		}
+	}
+}
+
+// doubtBelow follows a cascade onward from a child, whose rows the log does not have.
+func (c *comparer) doubtBelow(child string, seen map[string]bool) {
+	t := c.tables[child]
+	if t == nil || seen[child] {
+		return
+	}
+	seen[child] = true
+	for _, to := range t.cascades {
+		if to.mayDiffer() {
+			c.doubted[to.child] = true
+		}
+		c.doubtBelow(to.child, seen)
 	}
 }
 
@@ -139,7 +162,7 @@ func (c *changes) suspect(table string, changed []string, known bool) {
 func (c *comparer) takeChanges() bool {
 	c.mu.Lock()
 	taken := c.changes
-	c.done.Since, c.changes = c.reached, changes{keys: map[string]map[string]struct{}{}}
+	c.done.Since, c.changes = c.reached, noChanges()
 	c.mu.Unlock()
 	c.stale = c.stale || taken.redefined
 	for name, keys := range taken.keys {
@@ -149,6 +172,11 @@ func (c *comparer) takeChanges() bool {
 			}
 		} else {
 			delete(c.done.Tables, name)
+		}
+	}
+	for name := range taken.doubted {
+		if t := c.done.Tables[name]; t != nil {
+			t.Doubted = true
 		}
 	}
 	return len(taken.keys) > 0

@@ -69,6 +69,7 @@ func (f *follower) compareRound(ctx context.Context, final bool) error {
 			return err
 		}
 	}
+	maps.DeleteFunc(f.done.Tables, func(_ string, t *tableComparison) bool { return final && t.Doubted })
 	var queries []comparedQuery
 	for name, t := range f.done.Tables {
 		for _, keys := range inChunks(t.Suspects) {

@@ -55,7 +55,7 @@ func TestWhatTheLogChangesIsComparedAgain(t *testing.T) {
 	c.noteChanges(&batch{changes: []change{{Change: inbound.Change{Table: "Written", Columns: 1}, rows: [][]any{{int32(-1)}, {int32(7)}}}}})
 	c.noteChanges(&batch{definition: &definition{Definition: inbound.Definition{Text: "TRUNCATE `Altered`"}}})
 	c.takeChanges()
-	const want = "&{[] true map[16777215:0 7:0]} <nil> &{[] true map[]}"
+	const want = "&{[] true map[16777215:0 7:0] false} <nil> &{[] true map[] false}"
 	if got := fmt.Sprint(c.done.Tables["written"], c.done.Tables["altered"], c.done.Tables["untouched"]); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
