@@ -210,12 +210,25 @@ The same runs showed four more faults. The figures are in virtual time, for each
 
 | fault | change | gain |
 |---|---|---|
-| Those who shared a wait all ran until their next yield. | After a wait for the store or for a database, a statement first waits for a turn. One that is given a row lock does not, since those wake singly. | Behind 2,000, a heartbeat waited for 2 s, and now for under 0.2. |
+| Those who shared a wait all ran until their next yield. | After a wait for the store or for a database, a statement first waits for a turn. One that is given a row lock does not, since those wake singly. | Behind 2,000, a heartbeat waited for 2 s, and now for under 0.2. After a short wait on a busy node, 51 ms became under 20. |
 | The queue was never told of the wait for a database. On a busy node it counted as a used slice, so the crowd escaped probation. | It is told. | Not measured. |
 | **A prepare made the node forget that its statement was long.** So joins came in as short ones, about 100 were always running, and that held back the short lane. A one-row insert was refused for over 60 s, in three runs of three. | Only a statement that queued as long can show that it is not. | 57 of 500 lookups were served, and now all. |
 | A replay has no `Begin`, and so kept the standing of the last statement. It could be refused in mid-transaction, and the refusal would stay for the next statement, whatever that had done. | Nothing outside `Begin` and `End` is refused. | Found by reading. |
 
 Parsing, logins and the replies that follow a segment still do not queue.
+
+These runs have all of the changes, the flags above and `-excuse-provisional`, on four cores of a machine with a load of 40 to 100. Every rule held.
+No node was taken for silent unless it had been paused or killed, and service always returned within 15 s.
+
+| seed | faults | commits |
+|---|---|---|
+| 9152707 | 6 | 66,741 |
+| 9152707 | 4 | 110,071 |
+| 9152707 | 6 | 110,299 |
+| 7730411 | 4 | 134,672 |
+| 7730412 | 5 | 102,292 |
+
+A move can still be slow: one took 79 s, and another 67. We did not trace them.
 
 ### What a review of the day's tests found
 
