@@ -113,8 +113,17 @@ The simulation never calls it. With it forced on for every commit, 300 seeds pas
 
 These found nothing: savepoints, the statements of gh-ost and pt-online-schema-change, duplicates without a key, and four transactions of 50-100 MB, in each of which the owner and the importer were killed, on three nodes with the feed and two replicas.
 
+## Types inside documents
+`JSON_OBJECT('d', NOW())` holds a `DATETIME`, in MySQL and in Varve, which equals no string. Both `SELECT` and the log's library give only text, so it came in as a string, and the comparison, of text, passed.
+The server guessed that `1.50` had been a decimal, and could not know of `1.25`. Now the importer sends a letter for each scalar, as Varve stores it.
+
+- The log has the binary form. The library hands it over if it is told that the column is a `BLOB`, so an event is decoded twice, and we read only the types.
+- We know of no SQL that returns the binary form. Testing whether a document equals its own text parsed again would be cheap, but a decimal equals a double.
+  So the copy lists `JSON_TYPE` of `$**.*` and `$**[*]` by `JSON_TABLE`. MySQL does not document that order. The containers are listed too, and one out of place stops the copy.
+
+The library also omits the line breaks in the base 64 of over 57 bytes, which the server now restores.
+
 ## Left open
 - An interrupted first copy begins anew. To resume it, each range would need a position of its own, and the log would be filtered by range.
-- Dates inside a document become strings. The log has their types, but `SELECT` does not.
 - One table cannot be copied again. So DDL that only MariaDB has, such as `ADD COLUMN IF NOT EXISTS`, costs the whole import. So does adding an `AUTO_INCREMENT` key, since each server numbers the rows in its own order.
 - Nothing larger than 1.5 GB has been copied.

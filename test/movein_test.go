@@ -319,6 +319,36 @@ func TestMovingInKeepsEveryValue(t *testing.T) {
 	})
 }
 
+func TestMovingInKeepsTheTypesInDocuments(t *testing.T) {
+	t.Parallel()
+	scalars := strings.Split(`DATE '2027-01-04'|'2027-01-04'|TIME '-01:02:03.5'|NOW()|stamp|flags|1.25|1.50|1.25e0|2e0|1/3|CAST(7 AS DECIMAL)|7|CAST(7 AS UNSIGNED)|-70000|`+
+		`5000000000|CAST(5000000000 AS UNSIGNED)|CAST(3000000000 AS UNSIGNED)|x'00ff'|x''|REPEAT(x'ff', 57)|REPEAT(x'ff', 200)|'base64:type15:AP8='|NULL|TRUE|JSON_ARRAY()|JSON_OBJECT()`, "|")
+	docs := slices.Clone(scalars)
+	for i := range scalars {
+		s := slices.Concat(scalars[i:], scalars)
+		docs = append(docs, fmt.Sprintf("JSON_OBJECT('b', JSON_ARRAY(JSON_OBJECT('x', %s), JSON_ARRAY(%s), %s), 'aa', JSON_OBJECT('x', %s, 'y', JSON_ARRAY(%s)), 'c', %s, 'pad', REPEAT('x', %d))",
+			s[0], s[1], s[2], s[3], s[4], s[5], i%2*70000))
+	}
+	docs = append(docs, "JSON_ARRAY("+strings.Repeat("1.25, ", 2000)+"NOW())")
+	var fill string
+	for _, doc := range docs {
+		fill += "INSERT INTO t (v) SELECT JSON_EXTRACT(JSON_ARRAY(" + doc + "), '$[0]') FROM one;"
+	}
+	m := newMoving(t, startOldMySQL(t), startLoneNode(t), "shop")
+	m.inSession(`CREATE TABLE one (stamp TIMESTAMP, flags BIT(9), lenient JSON NOT NULL); INSERT IGNORE INTO one VALUES (NOW(), 257, NULL);
+		CREATE TABLE t (n INT AUTO_INCREMENT PRIMARY KEY, v JSON);` + fill + "CREATE TABLE keyless AS SELECT * FROM t")
+	m.copyThenStop()
+	m.inSession(fill + "UPDATE keyless SET n = -n") // each row of which is found only if the log and the copy agree
+	m.cutOver(0)
+	m.expectEqual()
+	for _, path := range []string{"$", "$[2000]", "$.b[0].x", "$.b[1][0]", "$.b[2]", "$.aa.x", "$.aa.y[0]", "$.c"} {
+		query := "SELECT n, REPLACE(JSON_TYPE(v->'" + path + "'), 'TIMESTAMP', 'DATETIME') FROM t" // see docs/known-issues.md
+		if diff := cmp.Diff(rowsInOrder(t, m.source, query), rowsInOrder(t, m.target, query)); diff != "" {
+			t.Errorf("%s (-source +Varve):\n%s", query, diff)
+		}
+	}
+}
+
 func TestMovingInActsAsAReplica(t *testing.T) {
 	fromEachServer(t, func(t *testing.T, old oldServer, node string) {
 		m := newMoving(t, old, node, "shop")

@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/json"
@@ -184,7 +183,7 @@ func (x value) member() any {
 
 // opaque returns how bytes print in a document: the protocol's number for their type, and then lines of base 64.
 func (x value) opaque() string {
-	const varchar, tinyBlob, mediumBlob, longBlob, lineLength = 15, 249, 250, 251, 76
+	const varchar, tinyBlob, mediumBlob, longBlob = 15, 249, 250, 251
 	code, _ := sqltypes.TypeToMySQL(x.t.Type())
 	switch x.t.Type() {
 	case sqltypes.VarBinary:
@@ -193,8 +192,7 @@ func (x value) opaque() string {
 		sizes := map[int64]int64{1<<8 - 1: tinyBlob, 1<<24 - 1: mediumBlob, 1<<32 - 1: longBlob}
 		code = cmp.Or(sizes[x.t.(sql.StringType).MaxByteLength()], code)
 	}
-	lines := slices.Collect(slices.Chunk(base64.StdEncoding.AppendEncode(nil, asBytes(x.text())), lineLength))
-	return fmt.Sprintf("base64:type%d:%s", code, bytes.Join(lines, []byte("\n")))
+	return row.InLines(fmt.Sprintf("base64:type%d:%s", code, base64.StdEncoding.EncodeToString(asBytes(x.text()))))
 }
 
 // printedBytes bounds the text of a document that has so many others around it.

@@ -14,7 +14,7 @@ type Value struct {
 	Kind Kind
 	// Bits are those of a float64, or of an integer, an ENUM, a SET or a BIT. An unsigned integer may have been extended as if it had a sign.
 	Bits uint64
-	// Bytes are a string in its column's character set, a geometry, or the text of a DECIMAL, of JSON, or of a time in UTC.
+	// Bytes are a string in its column's character set, a geometry, a document as package row stores it, or the text of a DECIMAL or of a time in UTC.
 	Bytes []byte
 }
 

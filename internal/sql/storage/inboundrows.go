@@ -224,7 +224,7 @@ func (w *imageWriter) valueOf(ordinal int, v inbound.Value) (any, error) {
 	case v.Kind == inbound.Integer:
 		given, from = v.Bits, types.Uint64
 	case types.IsJSON(to):
-		doc, err := row.ParsePrintedJSON(v.Bytes)
+		doc, err := row.ParseSentJSON(v.Bytes)
 		if err != nil {
 			return nil, errBadStep(fmt.Errorf("column %s: %w", w.schema[ordinal].Name, err))
 		}

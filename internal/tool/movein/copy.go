@@ -182,7 +182,7 @@ func (c *tableCopy) readRange(ctx context.Context, conn *sql.Conn, condition str
 	var images []byte
 	var rows int64
 	var bytes int
-	err := c.eachRow(ctx, conn, c.columns, condition, func(row []driver.Value) (err error) {
+	err := c.eachTypedRow(ctx, conn, condition, func(row []driver.Value) (err error) {
 		rows, bytes = rows+1, bytes+appendImage(&images, row)
 		if bytes >= c.stepBytes() {
 			err = c.send(images, rows)

@@ -73,7 +73,7 @@ func (s *source) readLog(from inbound.Position) (_ *logReader, err error) {
 			if err != nil || !s.isOurs(string(e.Table.Schema)) {
 				return err
 			}
-			return e.DecodeData(at, data)
+			return decodeTyped(e, at, data)
 		},
 	}
 	if s.isMariaDB() {

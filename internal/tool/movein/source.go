@@ -82,6 +82,7 @@ func openSource(ctx context.Context, from, password string) (_ *source, err erro
 		login := s.login.Clone()
 		login.Params = settings
 		settings["sql_quote_show_create"] = "1 /*!50708 , max_execution_time = 0 */ /*!80003 , information_schema_stats_expiry = 0 */ /*M! , max_statement_time = 0 */"
+		settings["group_concat_max_len"] = "4294967295" // for typesQuery
 		connector, err := mysql.NewConnector(login)
 		return sql.OpenDB(connector), err
 	})

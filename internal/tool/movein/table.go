@@ -29,8 +29,9 @@ type column struct {
 	ordinal                            int
 	name, dataType, charset, collation string
 	nullable, stamped                  bool
-	unsignedBits                       int // of an unsigned integer, or of what is read as one
-	paddedBytes                        int // of a BINARY
+	unsignedBits                       int    // of an unsigned integer, or of what is read as one
+	paddedBytes                        int    // of a BINARY
+	computedBy                         string // what to select in its place
 }
 
 var (
@@ -121,7 +122,7 @@ func (t *table) query(columns []column, clauses string) string {
 		if slices.Contains(readAsNumbers, c.dataType) {
 			return "CAST(" + c.quoted() + " AS UNSIGNED)"
 		}
-		return c.quoted()
+		return cmp.Or(c.computedBy, c.quoted())
 	})
 	return fmt.Sprintf("SELECT %s FROM %s.%s WHERE %s", selected, importer.QuoteName(t.database), importer.QuoteName(t.name), clauses)
 }
