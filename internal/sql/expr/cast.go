@@ -22,6 +22,8 @@ func coerce(e Expr, to sql.Type) *call {
 	f := coercion
 	if kindOf(to).isTemporal() && !kindOf(e.Type()).isTemporal() {
 		f = castToTime
+	} else if kindOf(to).isNumber() {
+		e = choosingNumbers(e)
 	}
 	c := apply(f, to, e).printedAs("cast(%s as " + castName(to) + ")")
 	c.level = min(levelOf(e), coercible)
@@ -120,6 +122,9 @@ func (b *Builder) Convert(e Expr, to sql.Type) Expr {
 	}
 	c := coerce(e, to)
 	c.written = true
+	if kindOf(to).isInteger() { // which reads a choice's text, unlike any other number: see choosingNumbers
+		c.args[0] = e
+	}
 	switch k := kindOf(to); {
 	case k == kindJSON:
 		c.f, c.level = toDocument, implicit

@@ -23,6 +23,9 @@ type choice struct {
 	coalesces bool
 	t         sql.Type
 	level     coercibility
+
+	numbers   *choice // see choosingNumbers; it is for binding, so a copy has none
+	isNumbers bool    // of another
 }
 
 // Null is the literal NULL.
@@ -46,7 +49,7 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 	if len(results) == len(tests) {
 		results = append(slices.Clip(results), Null)
 	}
-	c := b.choose(results)
+	c, written := b.choose(results), results
 	results, c.operands = c.operands, nil
 	for i, test := range tests {
 		if kindOf(test.Type()) == kindJSON { // which is read as a number only here
@@ -59,7 +62,36 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 		c.operands = append(c.operands, condition, results[i])
 	}
 	c.operands = append(c.operands, results[len(tests)])
+	if kindOf(c.t).isString() && slices.ContainsFunc(written, hasOwnNumber) {
+		c.numbers = &choice{operands: slices.Clone(c.operands), t: c.t, level: c.level, isNumbers: true}
+		for i, e := range written {
+			if k := kindOf(e.Type()); k.isTemporal() || k.hasMembers() {
+				e = numeric(e)
+			}
+			c.numbers.operands[min(2*i+1, 2*len(tests))] = coerce(choosingNumbers(e), c.t)
+		}
+	}
 	return c, nil
+}
+
+// choosingNumbers returns what e stands for where a number is wanted. IF and CASE then read the result that they choose as
+// a number, and not its text: IF(billable, duration, 0) is 13000 for 01:30:00, and not 1. In MySQL, COALESCE does read the text.
+func choosingNumbers(e Expr) Expr {
+	switch e := e.(type) {
+	case *choice:
+		return cmp.Or(e.numbers, e)
+	case *shared:
+		if body := choosingNumbers(e.body); body != e.body {
+			return &shared{e.operand, body, e.mention}
+		}
+	}
+	return e
+}
+
+// hasOwnNumber reports whether e may be another number than its text is.
+func hasOwnNumber(e Expr) bool {
+	k := kindOf(e.Type())
+	return k.isTemporal() || k.hasMembers() || choosingNumbers(e) != e
 }
 
 func (b *Builder) coalesce(candidates []Expr) (Expr, error) {
@@ -130,7 +162,7 @@ func (c *choice) results() (all []Expr) {
 func (c *choice) Type() sql.Type   { return c.t }
 func (c *choice) Children() []Expr { return c.operands }
 func (c *choice) WithChildren(children []Expr) Expr {
-	return &choice{children, c.coalesces, c.t, c.level}
+	return &choice{operands: children, coalesces: c.coalesces, t: c.t, level: c.level, isNumbers: c.isNumbers}
 }
 func (c *choice) coercibility() coercibility { return c.level }
 

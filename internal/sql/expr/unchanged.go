@@ -39,6 +39,8 @@ func IsUnchanged(e Expr) bool {
 			return false
 		case *call:
 			return !slices.Contains(functions, e.name()) && !strings.HasPrefix(e.name(), "cast_string")
+		case *choice:
+			return readsDocument || e.isNumbers
 		}
 		return readsDocument || !isOperator(e)
 	})
