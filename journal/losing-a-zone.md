@@ -58,3 +58,7 @@ These are readings of logs and stack dumps. None has been confirmed by changing 
 ## Not measured
 Dedicated machines, more than six nodes, clients that connect to the owner, the loss of a member of etcd, and the promise checker's clients beside the load.
 No case was repeated from good health, and no silent loss began in it. The 10 GB cluster was never healthy at 60%, so these runs cannot say what the target needs in machines or dollars.
+
+## Again, with warming that takes turns
+The question for a second run on the same rig: now that warming [takes turns](warm-up.md#warming-starved-statements), and [more tenants have standbys](cache-budget.md#who-gets-a-standby),
+is the target met with 10 GB, killed and silent? If not, is it the replay of logs, or placement? Processes cannot say, for the reasons above.

@@ -112,3 +112,6 @@ Sales that did not miss were nearly as slow, so those runs say little about the 
 
 **The mix on a small cache**: `--hot-rows pipelined --photos 2000000 --connections 1400`, with `--memory 1GiB --cache-size 256MB`, on ten cores of that idle machine for node, store and client. The rows were real. It held 5,000 a second with a p99 of 426, 251 and 349 ms, at about 2,000 GETs a second in each.
 So the misses are the same in a good run and a bad one, and the difference lies elsewhere; we suspect checkpoints. The load had sent only 390 MB, so **that cache was over half of the rows, not the quarter that the target has**.
+
+## Why 20 TB fell behind
+Was it the simulated store, a regression, or the design? On one machine the store's computing competes with the node, so this needs a machine for each of store, node and client.
