@@ -71,3 +71,19 @@ func TestListingShowsEachPackOnceAndInOrder(t *testing.T) {
 		t.Errorf("listed %d names, and wanted %d:\n%v", len(got), len(want), got)
 	}
 }
+
+// All the rows are random letters, and nearly all begin alike. The node's compressor gives up on the leaves of those that do not.
+func TestLeafThatZstdLeavesUncompressedIsServed(t *testing.T) {
+	tree := newTree(2, []Index{{Entries: 3_000_000, Key: rowKey, Value: func(i int64) kv.Value {
+		value, random := make([]byte, 2000), rand.New(rand.NewPCG(uint64(i), 0))
+		for j := range value {
+			value[j] = 'A' + byte(random.IntN(52))
+		}
+		if i/100 != 1 {
+			clear(value[:100])
+		}
+		return kv.NewValue(value)
+	}}})
+	_, err := tree.read(1, 0, tree.packInfo(1).Bytes)
+	must(t, err)
+}

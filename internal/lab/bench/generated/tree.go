@@ -11,6 +11,8 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/engine/btree"
@@ -172,19 +174,22 @@ func (t *generatedTree) encode(s *series, number int64) []byte {
 	return asZstd(block)
 }
 
-// asZstd makes room for padding in a block that was not worth compressing: see codec.Compress.
+// thorough codes bytes by their frequency even where it finds no repeats, which the node's compressor does not.
+// It is first used here, since it then makes a channel, and one made under testing/synctest would belong to that test.
+var (
+	thorough, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(4))
+	_ = thorough.EncodeAll([]byte{0}, nil)
+)
+
+// asZstd compresses a block that codec.Compress gave up on. That makes room for padding, and keeps it near the samples' length.
 func asZstd(block []byte) []byte {
 	const methodZstd = 1
 	if block[0] == methodZstd {
 		return block
 	}
 	_, lengthBytes := binary.Uvarint(block[1:])
-	contents := block[1+lengthBytes:]
-	// This is RFC 8878's frame of a single segment, with one raw block.
-	frame := append(append([]byte{methodZstd}, block[1:][:lengthBytes]...), 0x28, 0xb5, 0x2f, 0xfd, 0xa0)
-	frame = binary.LittleEndian.AppendUint32(frame, uint32(len(contents)))
-	header := binary.LittleEndian.AppendUint32(nil, uint32(len(contents))<<3|1)
-	return append(append(frame, header[:3]...), contents...)
+	return thorough.EncodeAll(block[1+lengthBytes:], append([]byte{methodZstd}, block[1:][:lengthBytes]...))
 }
 
 var packHeaderBytes = int64(len(pack.Format.Begin(0)))
