@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"math"
+	"runtime"
+	"runtime/metrics"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -22,8 +24,9 @@ const (
 const (
 	effortPerTransaction = 20 * time.Microsecond
 	// mostEffortScale bounds how far estimates are scaled up to explain the processor time that was used. The rest
-	// went on forwarding and upkeep, which would not leave with a database.
+	// went on forwarding and upkeep, which would not leave with a database. The bound is for an idle node: see effortScale.
 	mostEffortScale = 4
+	leastIdleShare  = 1.0 / 16
 )
 
 type forgetting struct{}
@@ -38,9 +41,13 @@ type gauge struct {
 // demandLoop tells the directory how much CPU, memory and link each of this node's databases uses, when that has changed by a good deal.
 func (c *Cluster) demandLoop() {
 	gauges := map[base.DatabaseID]gauge{}
-	for last, used := time.Now(), base.ProcessorTime(); clock.Sleep(c.running, c.reports(demandEvery)) == nil; {
+	for last, used := time.Now(), base.ProcessorTime(); ; {
+		wanted, err := watchProcessors(c.running, c.reports(demandEvery))
+		if err != nil {
+			return
+		}
 		now, total := time.Now(), base.ProcessorTime()
-		gauges = c.measureDemands(gauges, now.Sub(last), total-used)
+		gauges = c.measureDemands(gauges, now.Sub(last), max(wanted, float64(total-used)/float64(now.Sub(last))))
 		last, used = now, total
 		for id, g := range gauges {
 			var demand placement.Amounts
@@ -57,8 +64,36 @@ func (c *Cluster) demandLoop() {
 	}
 }
 
-// measureDemands divides the processor time that the node has used among its databases, in proportion to their estimated efforts.
-func (c *Cluster) measureDemands(before map[base.DatabaseID]gauge, elapsed, used time.Duration) map[base.DatabaseID]gauge {
+// watchProcessors sleeps, and returns how many processors had work meanwhile, on average.
+// Unlike processor time, that counts what the host or other programs have kept from this one.
+func watchProcessors(ctx context.Context, period time.Duration) (float64, error) {
+	const nap = 50 * time.Millisecond
+	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	sum, looks := 0, 0
+	for end := time.Now().Add(period); time.Now().Before(end); looks++ {
+		if err := clock.Sleep(ctx, min(nap, time.Until(end))); err != nil {
+			return 0, err
+		}
+		metrics.Read(samples)
+		others := int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - 1
+		sum += min(others, runtime.GOMAXPROCS(0))
+	}
+	return float64(sum) / float64(max(looks, 1)), nil
+}
+
+// effortScale returns what to multiply estimated efforts by. Its arguments are numbers of processors.
+//
+// A node with no time to spare must look full, whatever its time went on. An overloaded one completes
+// few statements, so by those alone it would look the emptiest, and be given more. See journal/losing-a-zone.md.
+func effortScale(estimated, busy, capacity float64) float64 {
+	if estimated == 0 {
+		return 0
+	}
+	return min(busy/estimated, mostEffortScale/max(1-busy/capacity, leastIdleShare))
+}
+
+// measureDemands divides the processors that have been busy among the node's databases, in proportion to their estimated efforts.
+func (c *Cluster) measureDemands(before map[base.DatabaseID]gauge, elapsed time.Duration, busy float64) map[base.DatabaseID]gauge {
 	var efforts map[base.DatabaseID]time.Duration
 	if c.cfg.Effort != nil {
 		efforts = c.cfg.Effort()
@@ -86,7 +121,7 @@ func (c *Cluster) measureDemands(before map[base.DatabaseID]gauge, elapsed, used
 	weight := c.newestWeight(elapsed, demandMemory)
 	for id, rate := range rates {
 		if c.cfg.Effort != nil {
-			rate[placement.CPU] *= min(float64(used)/float64(max(estimated, 1)), mostEffortScale)
+			rate[placement.CPU] *= effortScale(float64(estimated)/float64(elapsed), busy, float64(c.cfg.Self.Capacity[placement.CPU])/1000)
 		}
 		g := gauges[id]
 		for r := range rate {
