@@ -8,11 +8,12 @@
 // Invariants:
 //   - A bundle is only a cache. One that is missing, damaged or out of date costs time, and never an answer.
 //   - An item is used only in place of a page whose checksum it holds: see pack.Store.Import.
-//   - A bundle that one heat map has left out is in no later one, and so may be deleted.
+//   - A bundle that one heat map has left out is in no later one, and so may be deleted. The collector deletes old ones, listed or not.
 package bundle
 
 import (
 	"context"
+	"slices"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/cache"
@@ -52,6 +53,11 @@ func (s *Set) Names() map[string]bool {
 		names[layout.Bundle(s.db, b.ID)] = true
 	}
 	return names
+}
+
+// Forget leaves out the bundles up to a name, which have been deleted. The next survey bundles their live items again.
+func (s *Set) Forget(through string) {
+	s.bundles = slices.DeleteFunc(s.bundles, func(b *bundle) bool { return layout.Bundle(s.db, b.ID) <= through })
 }
 
 // awaitBuffer waits until a bundle may be held in memory.

@@ -89,10 +89,11 @@ type warmer struct {
 	*tenure
 	archiver *archiver
 
-	inUse       signal          // there has been a reader since the last heat map
-	handovers   chan chan error // requests for PrepareHandover. One that is waiting cuts bundling short.
-	warm        atomic.Bool     // what the heat map named has been loaded
-	loadedBytes atomic.Int64    // of that, so far
+	inUse       signal                 // there has been a reader since the last heat map
+	handovers   chan chan error        // requests for PrepareHandover. One that is waiting cuts bundling short.
+	warm        atomic.Bool            // what the heat map named has been loaded
+	loadedBytes atomic.Int64           // of that, so far
+	expired     atomic.Pointer[string] // the last bundle that the collector has deleted
 
 	// These belong to run.
 	bundles    *bundle.Set
@@ -108,6 +109,9 @@ func newWarmer(t *tenure, a *archiver) *warmer {
 func (d *DB) IsWarming() bool {
 	return !d.warmer.warm.Load() && d.chain.Current().Heat != manifest.HeatRef{}
 }
+
+// ForgetBundles says that the collector has deleted the bundles up to a name.
+func (d *DB) ForgetBundles(through string) { d.warmer.expired.Store(&through) }
 
 // run warms the cache, and only then starts to record what is in it, so
 // that a cold cache does not replace a good map with a poor one.
@@ -175,6 +179,9 @@ func (w *warmer) pause() time.Duration {
 
 // survey maps the cache, and spends up to a limit on bundling what is new in it.
 func (w *warmer) survey(ctx context.Context, t btree.Tree, limit time.Duration) (btree.HeatMap, error) {
+	if through := w.expired.Swap(nil); through != nil {
+		w.bundles.Forget(*through)
+	}
 	start, survey := time.Now(), w.bundles.Survey()
 	heat, err := t.Survey(ctx, !w.mayWrite(clusterversion.HeatMapRows), survey.Add)
 	w.surveyTook = time.Since(start)

@@ -132,6 +132,9 @@ func carryOut(ctx context.Context, d *db.DB, maintenance db.Maintenance, recorde
 	if err := clock.Sleep(ctx, p.Grace); err != nil {
 		return err
 	}
+	if err := expireBundles(ctx, d, t.Manifest, p, r); err != nil {
+		return err
+	}
 	b := bin{log: d.Log(), policy: p, report: r}
 	err = t.Garbage(ctx, needs,
 		func(dead ledger.Dead) error { return b.addDead(ctx, dead) },

@@ -78,7 +78,10 @@ func Heat(db base.DatabaseID, id base.ObjectID) string {
 }
 
 // Bundle names a bundle. It sorts before the heat maps that list it.
-func Bundle(db base.DatabaseID, id base.ObjectID) string { return Heat(db, id) + ".bundle" }
+func Bundle(db base.DatabaseID, id base.ObjectID) string { return Heat(db, id) + BundleSuffix }
+
+// BundleSuffix tells a bundle's name from a heat map's.
+const BundleSuffix = ".bundle"
 
 // Ancestor is a database that another was branched or restored from.
 type Ancestor struct {
