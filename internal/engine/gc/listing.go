@@ -12,6 +12,9 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
+// parallelLists is low, since each reply takes some 25 ms to parse, outside any turn. See journal/terabytes.md.
+const parallelLists = 4
+
 // listing goes through a database's objects of the epochs before one. Given the
 // prefixes of shards, each of which is in order of ID, it merges them into that order.
 type listing struct {
@@ -36,6 +39,7 @@ type listed struct {
 // next returns some more objects, or none at the end.
 func (l *listing) next(ctx context.Context) (found []listed, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelLists)
 	for _, lane := range l.lanes {
 		group.Go(func() error { return l.fill(ctx, lane) })
 	}
@@ -60,7 +64,7 @@ func (l *listing) next(ctx context.Context) (found []listed, _ error) {
 	return found, nil
 }
 
-// fill does not wait for a lane to be empty, so that many list at once.
+// fill does not wait for a lane to be empty, so that several list at once.
 func (l *listing) fill(ctx context.Context, lane *lane) error {
 	for !lane.ended && len(lane.waiting) < objstore.MaxBatch/2 {
 		page, err := l.store.List(ctx, lane.prefix, lane.after, objstore.MaxBatch)
