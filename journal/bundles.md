@@ -50,7 +50,7 @@ In counts, 1,000 scattered rows take 8 GETs in a table of 0.5 GB and 10 in one o
 |---|---|
 | link | Each cached byte is uploaded once, and by the rule of halves at most once more, besides the merging of small bundles. So it is about what the misses downloaded. A backlog goes at about 80 MB/s, for 30 s after each heat map. |
 | PUTs | One for 3.7 MB, which is 2 to 6% of the price of the GETs that fetched those pages. At least one for each heat map that has 64 new items: $0.22 a month. |
-| storage | About the scattered part of the cache, and at most twice that: $5 to $9 a month for 200 GB. A closed database keeps its bundles. |
+| storage | About the scattered part of the cache, and at most twice that: $5 to $9 a month for 200 GB. A closed database keeps its bundles until it next has garbage. |
 | memory | 13 bytes an item, and 16 more during a survey, for at most 16 million items a database. Transfers hold up to 128 MiB on a node, and a few MiB more for each database. `--memory` has no share for these. |
 
 A working set of 4 MB whose rows were updated in 960 checkpoints took one PUT for each of 24 heat maps, and 3.6 MB in all. It ended as 7 bundles, of 4.8 MB.
@@ -59,7 +59,23 @@ A working set of 4 MB whose rows were updated in 960 checkpoints took one PUT fo
 - **That bundles first, and then the tree, is hottest first.** The parents were contiguous, and so in no bundle. They came after 1.6 GB of leaves that no lookup needed, and two lookups in three missed meanwhile.
 - **That only warming and misses compete on a new owner.** A fifth of its CPU went on XML: the collector was listing half a million packs, to find orphans. The sweep now waits for the warm-up, and takes turns as that does. We did not measure these two fixes apart.
 
+## Bundles outlived what they copied
+A dropped table must leave the store within the retention period. But a bundle stayed while half of it was live. All stayed if the database was not read again, or had shrunk to one page.
+
+| | verdict |
+|---|---|
+| Rewrite a bundle once any item is dead | Every update kills some, and a closed database rewrites nothing. Not built. |
+| Discard all bundles when a span is cleared | It misses dropped columns, and a nightly `TRUNCATE` would cost the whole working set. Not built. |
+| **Whenever the collector deletes garbage, it deletes the bundles that are older than the horizon** | Chosen. It needs no format, only the listing's dates. It costs a LIST a round, and one more upload of the working set in each retention period. |
+
+`TestNoBundleKeepsDroppedRowsBeyondTheRetention` failed in both of its cases before.
+
+## Tried from outside
+A node with `--memory 256MiB` and a disk served a table of 130 MB and 23 branches of it, each with its own updates and deletions, and wrote 378 MB of bundles. It was replaced four times by one with an empty disk,
+after the bundles had been left stale, overwritten with each other's, damaged, and cut short or removed. Each time all 24,000 lookups matched a model. Its anonymous memory peaked at 230 MiB, or 294 with the mapped program.
+
 ## Left open
+- The heat map holds the keys of cached rows, and does not expire. Nor does a bundle whose owner crashed before listing it. Both go with the next map, if there is one.
 - A node with no disk bundles only rows and filters.
 - Leaves that were read once, for a row that is now cached, are bundled and loaded too, last. They are most of the bytes, and worth little.
 - After loading, the walk reads each row back from the disk, to see that it is current. A standby does that after every checkpoint.

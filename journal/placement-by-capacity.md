@@ -23,6 +23,7 @@ So resources are ranked, and a move for one may not unsettle an earlier one.
 ## Measuring a database's CPU
 Go has no processor time for a goroutine, and admission reads no clock until the node is saturated. So the process's time is divided by an estimate from the statement statistics, which costs a statement nothing.
 The estimate is scaled up at most four times, or a quiet database would be blamed for its node's forwarding. A database of few, costly expressions is therefore undercounted, and a long statement counts only when it ends.
+That bound [made an overloaded node look empty](losing-a-zone.md#an-overloaded-node-attracted-databases), so it now rises as the node runs out of idle time.
 
 The demand has its own key in etcd, which outlasts the assignment. It could not go in the assignment: 0.2.0 decodes and encodes that for its compare-and-swap, and would never again win one.
 Nor can the builds share a hash. Keeping the old one for mixed clusters would be a second rule. Instead a new node never names an old one while a new one is as fit, so no redirect can cycle.
