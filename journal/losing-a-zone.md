@@ -6,6 +6,7 @@ is every acknowledged one kept, and is p99 back in 30 s with a hot set of 10 GB?
 With nodes as processes, killing a zone gave a gap of 3.4 s. But there the survivors inherit the dead nodes' cores, and no link goes silent. Only separate machines can answer.
 
 **The target is missed.** None of 5,776,465 acknowledged commits was lost. With 0.2 GB of data the pauses are within the target, and with 10 GB they are not. In no run was p99 back in 30 s.
+[A later run](#again-with-warming-that-takes-turns), on larger nodes, met the target for pauses with 10 GB, and p99 was back in 42 to 48 s.
 
 ## The rig
 Two clusters ran side by side, one for each size of data. Each had six nodes of 2 cores and 8 GiB, two to a zone, with `--memory 6GiB` and a disk cache.
@@ -62,3 +63,44 @@ No case was repeated from good health, and no silent loss began in it. The 10 GB
 ## Again, with warming that takes turns
 The question for a second run on the same rig: now that warming [takes turns](warm-up.md#warming-starved-statements), and [more tenants have standbys](cache-budget.md#who-gets-a-standby),
 is the target met with 10 GB, killed and silent? If not, is it the replay of logs, or placement? Processes cannot say, for the reasons above.
+
+The load, the data and the store were as above, but that we emptied the filling's log to save disk. None of 6,476,011 acknowledged commits was lost, and the books always balanced. One load, during a botched restart, was not audited.
+
+### The same nodes of 2 cores
+The build was caf45c84, and its ceiling 7,400 a second. Every tenant now had a standby. **The cluster was still never healthy**, even at 30%, so we lost no zone silently.
+
+| sales/s | loss | tenants hit | pause: median, worst s | other tenants' worst s | p99 before, s | at 30-40 s: done/s | p50, p99 s |
+|---|---|---|---|---|---|---|---|
+| 4,560 (61%) | killed | 23 | 5.1, 23.2 | 36.4 | 11.1 | 2,292 | 10.2, 13.8 |
+| 2,280 (31%) | killed | 26 | 4.7, 8.4 | 15.1 | 11.3 | 2,050 | 0.50, 10.9 |
+
+### An overloaded node attracted databases
+`b1` was 3% idle, with 1,500 statements queued, and showed `11% cpu`, where the others showed 22 to 25%. Nine of the planner's 17 moves went to it.
+We had blamed stolen time, but that was the lesser half. The bound on [scaling the estimates](placement-by-capacity.md#measuring-a-databases-cpu) always held, so pressure was simply commits done, times 0.5 to 0.7 ms.
+The more time a node spent on refusals, logins and misses, the fewer it did, and the emptier it looked.
+
+| | verdict |
+|---|---|
+| Use the machine's idle time, from `/proc/stat` | Every node on a busy host would look full, even beside work of low priority. Not built. |
+| Call a node full while its statements queue | It jumps from 22% to 100%, so it would give away two thirds of its databases, and then be given others. Not built. |
+| **Sample how many processors have work, and divide the bound by the share that have none** | Chosen. It is continuous, counts time that the host withholds, and costs 20 reads of the runtime's counters a second. |
+
+With that, a node whose host stole half its time showed 68 to 95%, and was given nothing. At 2,280 a second p99 came down to 0.4-0.7 s, but only after 100 s, and by then the host stole less.
+The caches were colder than in the run before, so **we have no clean measure of this change by itself**, only that pressure now ranks the nodes rightly at the top. It is noisy in the middle: nodes that were 59 to 77% busy showed 33 to 84%.
+
+### Nodes of 4 cores
+On 2 cores the tunnels and the host left a node 0.9 of one. So we moved the data to six nodes of 4 cores, with `--memory 10GiB`, which left about two. They ran the new pressure. The ceiling was 16,400 a second.
+**Each loss began in good health.** There was one of each kind, 120 to 140 s apart.
+
+| sales/s | loss | tenants hit | pause: median, worst s | other tenants' worst s | p99 before, s | p99 is back after | given up |
+|---|---|---|---|---|---|---|---|
+| 10,200 (62%) | killed | 27 | 4.1, 5.1 | 1.7 | 0.25 | 44 to 48 s | 1,241 |
+| | silent | 24 | 4.0, 4.5 | 1.2 | 0.23 | 42 s | 2,189 |
+| 5,100 (31%) | killed | 33 | 3.9, 4.3 | 0.7 | 0.20 | 26 s | 0 |
+| | silent | 37 | 4.0, 4.2 | 1.5 | 0.20 | 15 s, with spikes of 1 to 1.6 s until 36 | 2,039 |
+
+**The pauses meet the target, and p99 does not.** Replay was a wrong guess: from 15 to 23 s after the first kill, two survivors spent under 1% of their time on replay, following and warming together.
+It is arithmetic. Four nodes did 11,000 to 12,200 a second, so the backlog of the pause and of the slow seconds after it drained at 1,000 to 2,000. Only cheaper commits or more slack will shorten that.
+After a silence, sales are given up because the load waits 10 s on a connection to a silent node.
+
+We did not run the old pressure on these nodes. The 10 GB, though dense, had 6 GB of bundles, since partly filled caches look scattered.

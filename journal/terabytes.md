@@ -108,10 +108,29 @@ Ending the lead while many commits miss would gain 20 to 60 ms there, and make r
 
 At 5,000 a second on an idle machine of 32 cores, we ran three or four cases side by side, and that was a mistake. On 2 TB, with node, store and client on seven or eight cores and only 5,000 photos, p99 was 579, 1,738 and 1,922 ms before, and 543, 1,535 and 1,755 after.
 Sales that did not miss were nearly as slow, so those runs say little about the cache, but for the GETs: 1,680 to 1,900 a second before, and 1,230 to 1,400 after. With four cores for the node, on a host that withheld CPU, both builds fell behind.
-**Every run on 20 TB fell behind or timed out**, also one at 1,000 a second on the overloaded machine, and we did not find out why. Its parents, 28 GB, would not have fitted the caches of those runs. Its request bill suggests that the collector was listing five million packs meanwhile.
+**Every run on 20 TB fell behind or timed out**, also one at 1,000 a second on the overloaded machine, for [a reason found later](#why-20-tb-fell-behind). Its parents, 28 GB, would not have fitted the caches of those runs. Its request bill suggests that the collector was listing five million packs meanwhile.
 
 **The mix on a small cache**: `--hot-rows pipelined --photos 2000000 --connections 1400`, with `--memory 1GiB --cache-size 256MB`, on ten cores of that idle machine for node, store and client. The rows were real. It held 5,000 a second with a p99 of 426, 251 and 349 ms, at about 2,000 GETs a second in each.
 So the misses are the same in a good run and a bad one, and the difference lies elsewhere; we suspect checkpoints. The load had sent only 390 MB, so **that cache was over half of the rows, not the quarter that the target has**.
 
 ## Why 20 TB fell behind
 Was it the simulated store, a regression, or the design? On one machine the store's computing competes with the node, so this needs a machine for each of store, node and client.
+
+**It was the simulated store.** With every machine idle, one lookup hung for minutes. At this size all 64 sampled leaves shrank to 10 KB, but zstd leaves the odd one at 16 KB, and the store answered every read of that with a 500.
+Padding all leaves to 16 KB worked, but makes every small table larger. The store now compresses those leaves itself, with entropy coding forced.
+
+**There is no regression, and the target is missed by design.** Two nodes ran at once, each with its client on a virtual machine of 8 cores, with `--memory 8GiB` and 16 GiB of disk cache. They shared a third as the store.
+Each made 5,000 sales and 1,000 point reads a second, of 20,000 photos spread over 20 TB. These are the last 100 s of one run of 200. Every answer was checked, and the books balanced.
+
+| ms | p99 of all sales | those that miss: p50, p99 | the others: p50, p99 | GETs a miss |
+|---|---|---|---|---|
+| 1fb1e0fd, before levels were loaded | 431 | 364, 580 | 146, 238 | 7.2 |
+| now | **372** | 328, 492 | 146, 231 | 6.0 |
+
+Six GETs are two raced reads of about 90 ms each: the leaf, and its parent. The parents, 30 GB, do not fit that disk. They would fit 200 GB, and by subtraction p99 would then be about 280 ms.
+So 260 also needs the lead to end while many commits miss. We ran neither.
+
+The new node was up to 4.5 s behind in its first 30 s, and the old one 1 s. The store was then computing a level for one and listings for the other, and its host stole a quarter of its time. Alone, the new build had started at 0.7 s.
+That earlier run held 4,950 a second, but its client's host stole up to 57%, so its p99 of 1.9 s says nothing.
+
+Its profile did show the sweep for orphans parsing 64 listings at once, for over a third of the 4.7 cores in use. It now lists four at a time, so five million packs should take about three minutes. We did not measure that change by itself.
