@@ -64,7 +64,7 @@ No case was repeated from good health, and no silent loss began in it. The 10 GB
 The question for a second run on the same rig: now that warming [takes turns](warm-up.md#warming-starved-statements), and [more tenants have standbys](cache-budget.md#who-gets-a-standby),
 is the target met with 10 GB, killed and silent? If not, is it the replay of logs, or placement? Processes cannot say, for the reasons above.
 
-The load, the data and the store were as above, but that we emptied the filling's log to save disk. None of 6,476,011 acknowledged commits was lost, and the books always balanced. One load, during a botched restart, was not audited.
+The load, the data and the store were as above, but that we emptied the filling's log to save disk. None of 6,475,951 acknowledged commits was lost, and the books always balanced. One load, during a botched restart, was not audited.
 
 ### The same nodes of 2 cores
 The build was caf45c84, and its ceiling 7,400 a second. Every tenant now had a standby. **The cluster was still never healthy**, even at 30%, so we lost no zone silently.
@@ -85,7 +85,7 @@ The more time a node spent on refusals, logins and misses, the fewer it did, and
 | Call a node full while its statements queue | It jumps from 22% to 100%, so it would give away two thirds of its databases, and then be given others. Not built. |
 | **Sample how many processors have work, and divide the bound by the share that have none** | Chosen. It is continuous, counts time that the host withholds, and costs 20 reads of the runtime's counters a second. |
 
-With that, a node whose host stole half its time showed 68 to 95%, and was given nothing. At 2,280 a second p99 came down to 0.4-0.7 s, but only after 100 s, and by then the host stole less.
+With that, a node whose host stole half its time showed 68 to 95%, and was given no more. At 2,280 a second p99 came down to 0.4-0.7 s, but only after 100 s, and by then the host stole less.
 The caches were colder than in the run before, so **we have no clean measure of this change by itself**, only that pressure now ranks the nodes rightly at the top. It is noisy in the middle: nodes that were 59 to 77% busy showed 33 to 84%.
 
 ### Nodes of 4 cores
