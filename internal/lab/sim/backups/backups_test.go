@@ -290,3 +290,25 @@ func TestAManifestWhoseLedgerIsIncompleteVouchesForNoCommit(t *testing.T) {
 		w.salvage(replicated, time.Minute)
 	})
 }
+
+func TestADeletionThatOvertakesAnArchiveLeavesAnEarlierState(t *testing.T) {
+	simulate(t, 1, simstore.Quick(), func(w *world) {
+		w.sharesLogs = false // whose segments nothing here deletes
+		w.failOver(0)
+		w.age(10*time.Minute, func() {})
+		w.commit(kv.Write{Key: []byte("last"), Value: kv.NewValue(nil)})
+		replicated := w.replicate(w.atHome, 0, true)
+		w.salvage(replicated, 0) // from its segment
+		w.failOver(0)
+		time.Sleep(5 * time.Minute) // less than any retention, so the source keeps the archive
+		for _, e := range w.atHome.past() {
+			if e.data == nil && strings.Contains(e.name, "log/") {
+				replicated.Delete(w.owner.ctx, []string{e.name})
+			}
+		}
+		if !w.inTransit(replicated, w.now().Commit) {
+			w.fail("the last commit is not only at the source")
+		}
+		w.salvage(replicated, 0)
+	})
+}

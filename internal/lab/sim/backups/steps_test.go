@@ -191,7 +191,7 @@ func (w *world) salvage(replicated objstore.Bucket, delay time.Duration) {
 		w.fail("wrong state: salvaged up to %v, but reported %v", last, found.Last)
 	}
 	lost := w.states[found.Last.Seq+1:]
-	if len(lost) > 0 && !lost[0].acked.After(settled) && !strings.Contains(found.Obstacle, "schema") && w.holdsRecord(r.origin, lost[0].Commit) {
+	if len(lost) > 0 && !lost[0].acked.After(settled) && !strings.Contains(found.Obstacle, "schema") && !w.inTransit(r.origin, lost[0].Commit) {
 		w.fail("lost: commit %d had been replicated whole, but %q", lost[0].Seq, found.Obstacle)
 	}
 	w.count("salvages: "+strings.Join(strings.Fields(found.Obstacle + " nothing lost")[:2], " "), 1)
@@ -200,7 +200,12 @@ func (w *world) salvage(replicated objstore.Bucket, delay time.Duration) {
 	}
 }
 
-// holdsRecord reports whether any object of a replicated bucket has a commit. The deletion of its segments may have overtaken its archive.
+// inTransit reports whether the deletion of a commit's segments has overtaken its archive, which is then only at the source.
+func (w *world) inTransit(replica objstore.Bucket, c base.Commit) bool {
+	return !w.holdsRecord(replica, c) && w.holdsRecord(w.replicate(w.atHome, 0, true), c)
+}
+
+// holdsRecord reports whether any object of a replicated bucket has a commit.
 func (w *world) holdsRecord(replica objstore.Bucket, c base.Commit) bool {
 	return slices.ContainsFunc(w.atHome.past(), func(e event) bool {
 		data, _ := replica.Get(context.Background(), e.name, objstore.Range{})
