@@ -66,6 +66,9 @@ type search struct {
 	// vouched is the last commit that is known to need no pages ingested after the route's checkpoint.
 	vouched base.Seq
 	arrived bool // at a commit after At
+	// lacking is the name of a missing object that has ruled out the checkpoints from ruledOut on.
+	lacking  string
+	ruledOut ledger.Number
 }
 
 // Find makes the search. If there is no such state, the error is a backup.ErrRefused.
@@ -127,6 +130,8 @@ func (s *search) begin(ctx context.Context) (t history.Timeline, err error) {
 		m, err := s.manifest(ctx, i)
 		if err != nil {
 			return t, err
+		} else if m == nil && s.lacking != "" {
+			return t, fmt.Errorf("%w: none of its checkpoints is whole; the oldest lacks %s", backup.ErrRefused, s.lacking)
 		} else if m == nil {
 			return t, fmt.Errorf("%w: none of its recent manifests has a whole ledger", backup.ErrRefused)
 		}
@@ -140,9 +145,13 @@ func (s *search) begin(ctx context.Context) (t history.Timeline, err error) {
 }
 
 // chooseCheckpoint goes through the ledger once, however many checkpoints it must pass over.
+// If none is whole, an earlier manifest may have one: all the history of an idle database can be one new checkpoint.
 func (s *search) chooseCheckpoint(ctx context.Context, t history.Timeline) error {
 	if s.At < t.Manifest.Horizon {
 		return fmt.Errorf("%w: its history begins at %v", backup.ErrRefused, t.Manifest.Horizon)
+	}
+	if s.lacking != "" && t.Checkpoints[0].Number >= s.ruledOut {
+		return errAbsent
 	}
 	var unlisted []ledger.Object
 	err := t.Ledger.Changed(ctx, ledger.Ledger{}, func(o ledger.Object) error {
@@ -152,6 +161,7 @@ func (s *search) chooseCheckpoint(ctx context.Context, t history.Timeline) error
 		return nil
 	})
 	var missing string
+	var born ledger.Number
 	for i, c := range slices.Backward(t.Checkpoints) {
 		if c.Commit.Time > s.At {
 			continue
@@ -160,6 +170,7 @@ func (s *search) chooseCheckpoint(ctx context.Context, t history.Timeline) error
 		for _, o := range unlisted {
 			if err == nil && missing == "" && o.Born <= c.Number && (o.Died == 0 || c.Number < o.Died) {
 				missing, err = s.lacks(ctx, o)
+				born = o.Born
 			}
 		}
 		if err != nil {
@@ -169,7 +180,8 @@ func (s *search) chooseCheckpoint(ctx context.Context, t history.Timeline) error
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: none of its checkpoints is whole; the oldest lacks %s", backup.ErrRefused, missing)
+	s.lacking, s.ruledOut = missing, born
+	return errAbsent
 }
 
 // lacks returns the first of an object's names that is not there, or "".

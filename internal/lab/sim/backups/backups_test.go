@@ -312,3 +312,15 @@ func TestADeletionThatOvertakesAnArchiveLeavesAnEarlierState(t *testing.T) {
 		w.salvage(replicated, 0)
 	})
 }
+
+func TestAnEarlierManifestStandsInForOneWithNoWholeCheckpoint(t *testing.T) {
+	simulate(t, 1, simstore.Quick(), func(w *world) {
+		w.age(10*time.Minute, func() {})
+		began := time.Now()
+		w.ingest()
+		time.Sleep(2 * backupRetention) // in which the history comes to begin after that
+		replicated, m := w.replicate(w.atHome, 0, false), w.owner.db.Manifest()
+		replicated.Delete(w.owner.ctx, []string{m.Pack(m.Checkpoint.Data.Page.Pack)})
+		w.salvage(replicated, time.Since(began))
+	})
+}
