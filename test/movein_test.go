@@ -392,6 +392,27 @@ func TestMovingInActsAsAReplica(t *testing.T) {
 	})
 }
 
+func TestMovingInFollowsMariaDBsConditions(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
+	m.inSession("CREATE TABLE T (id INT PRIMARY KEY, gone INT, KEY old (gone)); INSERT INTO T VALUES (1, 1)")
+	m.copyThenStop()
+	const migration = `ALTER TABLE old_shop.T ADD COLUMN IF NOT EXISTS price DECIMAL(5,2) DEFAULT 1.5, ADD IF NOT EXISTS ID INT, ADD IF NOT EXISTS doc JSON,
+			ADD UNIQUE KEY IF NOT EXISTS price (price, id), MODIFY IF EXISTS never INT;
+		DROP INDEX IF EXISTS old ON T; CREATE INDEX IF NOT EXISTS id ON T (id, price); ALTER TABLE T DROP COLUMN IF EXISTS gone, COMMENT 'if exists';
+		CREATE OR REPLACE TABLE u (id INT PRIMARY KEY, doc JSON); INSERT INTO u VALUES (1, '[1,2]');
+		CREATE OR REPLACE TABLE v AS SELECT id, price FROM T; UPDATE T SET price = price + 1;`
+	m.inSession(migration + migration)
+	m.start("--follow").untilItSays(readyForCutover).kill()
+	m.inSession(migration)
+	m.cutOver(0)
+	m.expectEqual()
+	const indexes = "SELECT INDEX_NAME, COLUMN_NAME, NON_UNIQUE FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = DATABASE()"
+	if diff := cmp.Diff(rowsInOrder(t, m.source, indexes), rowsInOrder(t, m.target, indexes)); diff != "" {
+		t.Errorf("the indexes (-source +Varve):\n%s", diff)
+	}
+}
+
 func TestMovingInStopsBeforeAGap(t *testing.T) {
 	fromEachServer(t, func(t *testing.T, old oldServer, node string) {
 		reset, partialJSON := "RESET BINARY LOGS AND GTIDS", "binlog_row_value_options = PARTIAL_JSON"

@@ -21,6 +21,8 @@ import (
 type definition struct {
 	inbound.Definition
 	settings
+	*conditional
+	replaces string // the table of a CREATE OR REPLACE TABLE
 }
 
 // statusVariables is what a query's event says of its session. The library leaves them undecoded.
@@ -93,10 +95,18 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	} else if e.ErrorCode != 0 {
 		return nil, fmt.Errorf("a statement failed part of the way, with error %d: %.200q", e.ErrorCode, text)
 	}
+	def := &definition{settings: forTables}
+	def.Text, def.Original, def.Time = text, r.database, time.Unix(int64(h.Timestamp), 1000*int64(status.microseconds)).UTC()
 	if r.isMariaDB() {
-		text = fromMariaDB(statement{text: text, tokens: parse.LexQuoting(text, status.sqlMode&ansiQuotes != 0)})
+		lexed := func() statement {
+			return statement{def.Text, parse.LexQuoting(def.Text, status.sqlMode&ansiQuotes != 0), s.current, s.isOurs}
+		}
+		if s.at(1).Is("or") && s.at(3).Is("table") {
+			def.replaces, def.Text = s.nameAt(4).name, parse.Edits{{Start: s.at(1).Start, End: s.at(2).End()}: ""}.Apply(text)
+		}
+		def.Text = fromMariaDB(lexed())
+		def.conditional = lexed().conditional()
 	}
-	def := &definition{inbound.Definition{Text: text, Original: r.database, Time: time.Unix(int64(h.Timestamp), 1000*int64(status.microseconds)).UTC()}, forTables}
 	def.foreignKeyChecks = status.flags&noForeignKeyChecks == 0 && s.at(1).Is("table") // other code may have a definer who has no grants here yet
 	return def, ofSource(r.spellSettings(ctx, def, status))
 }

@@ -80,6 +80,8 @@ func (f *follower) sendBatches(ctx context.Context, group *errgroup.Group) error
 		bytes := min(int64(b.bytes), mostBytes)
 		if err := room.Acquire(ctx, bytes); err != nil {
 			return err
+		} else if err := f.settle(ctx, b.definition); err != nil {
+			return err
 		}
 		step, with := f.stepFor(b)
 		this := flight{b, f.sent, make(chan error, 1), stop}
@@ -105,7 +107,7 @@ func (f *follower) stepFor(b *batch) (*inbound.Step, settings) {
 	for _, c := range b.changes {
 		step.Changes = append(step.Changes, c.Change)
 	}
-	if b.definition != nil {
+	if b.definition != nil && b.definition.Text != "" {
 		step.Definition, with, f.defined = &b.definition.Definition, b.definition.settings, b.end
 	} else if len(b.changes) == 0 && (!f.sent.Before(b.end) || time.Since(f.sentAt) < idleCommitEvery || !f.Follow) {
 		return nil, with

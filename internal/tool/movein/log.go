@@ -18,6 +18,7 @@ import (
 	driver "github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/tool/importer"
 )
 
 // batch is a stretch of the log that is to be one commit. It has rows, or one definition, or nothing of the database's.
@@ -271,13 +272,24 @@ func (r *logReader) takeQuery(ctx context.Context, e *replication.QueryEvent, h 
 	def, err := r.definitionIn(ctx, e, h)
 	if err != nil {
 		return err
-	} else if def != nil {
+	} else if def != nil && def.replaces != "" {
+		drop := *def
+		drop.Text = "DROP TABLE IF EXISTS " + importer.QuoteName(def.replaces)
+		r.takeDefinition(&drop, h, false)
+	}
+	r.takeDefinition(def, h, !r.open) // or else it is a CREATE TABLE ... SELECT whose rows follow
+	return nil
+}
+
+// takeDefinition gives it a batch and a position of its own, unless it is nil.
+func (r *logReader) takeDefinition(def *definition, h *replication.EventHeader, commits bool) {
+	if def != nil {
 		r.keepPending()
 		r.cut()
 		r.at.Part++
 	}
 	isNew := r.applied.Before(r.at)
-	if !r.open { // or else it is a CREATE TABLE ... SELECT whose rows follow
+	if commits {
 		r.commit(h)
 	}
 	if def != nil && isNew {
@@ -286,7 +298,6 @@ func (r *logReader) takeQuery(ctx context.Context, e *replication.QueryEvent, h 
 	} else if def != nil {
 		r.replay(&batch{definition: def})
 	}
-	return nil
 }
 
 // takeXA passes over another database's XA transaction. Its rows precede its XA END, and none was prepared before the snapshot.
