@@ -121,6 +121,9 @@ func (f *follower) compareSchemata(ctx context.Context) error {
 			for _, c := range t.columns {
 				sides[fmt.Sprintf("%s.%s, of type %s, as column %d", name, c.name, c.kind(), c.ordinal+1)] += side
 			}
+			for _, columns := range t.uniques {
+				sides[fmt.Sprintf("a unique key on %s (%s)", name, columns)] += side
+			}
 		}
 	}
 	for _, column := range slices.Sorted(maps.Keys(sides)) {

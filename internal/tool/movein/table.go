@@ -22,6 +22,7 @@ type table struct {
 	columns        []column
 	key            []column // of the primary key, or else of a unique one with no NULL; none if it has neither
 	rows, rowBytes int64    // estimates
+	uniques        []string // the columns of each unique index
 	cascades       []cascade
 }
 
@@ -71,6 +72,14 @@ func (s server) tables(ctx context.Context) (map[string]*table, error) {
 	}
 	for _, t := range tables {
 		t.chooseKey(keyParts[t.name])
+		for _, part := range keyParts[t.name] {
+			name := importer.QuoteName(part[0])
+			if part[1] == "1" || t.uniques == nil {
+				t.uniques = append(t.uniques, name)
+			} else {
+				t.uniques[len(t.uniques)-1] += ", " + name
+			}
+		}
 	}
 	return tables, nil
 }
