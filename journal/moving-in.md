@@ -83,7 +83,7 @@ Rows that the log names were always right. Every wrong cutover came from a chang
 |---|---|---|
 | `ALTER TABLE other.t EXCHANGE PARTITION p WITH TABLE shop.t` | Passed over as another database's. | It stops the import. |
 | `/*M!100100 TRUNCATE t */` | Our lexer saw a comment. | Both servers log a version comment that they skip as a plain one, so any that is left is SQL. No version need be known. |
-| `CREATE TABLE` with `explicit_defaults_for_timestamp` off | The column lacked `NOT NULL` and `ON UPDATE`. | Those are compared. Defaults and indexes still are not. |
+| `CREATE TABLE` with `explicit_defaults_for_timestamp` off | The column lacked `NOT NULL` and `ON UPDATE`. | Those are compared. So are the columns of unique keys. Defaults and other indexes are not. |
 | A cascade to a row with a stored `HOUR(a_timestamp)` | Varve computed it again, in UTC. Any session in another zone would have. | A cascade computes only the stored values that read what it changes. |
 | A cascade from a `VARCHAR` to a `CHAR`, in `utf8mb4_0900_ai_ci` | MySQL left the children alone, and Varve did not. | The children are compared, so the cutover fails. |
 
@@ -111,6 +111,9 @@ Only one that was prepared before the snapshot can hide rows, so the snapshot is
 went whole into the segments that its neighbours wait for. The move now waits until it has been cut. In a shared log `InChain` does nothing.
 The simulation never calls it. With it forced on for every commit, 300 seeds passed, but only 100 records in them took a path that they otherwise would not.
 
+A database that is catching up is too heavy to stay in a shared log, but takes a moment to show it. Two nodes ran side by side on four loaded cores, once for each backlog.
+With no neighbours and with four idle ones, 60,000 sales took 5.2 and 6.9 s, and 200,000 took 11.9 and 14.2 s. That looks like a fixed two seconds, so nothing was changed.
+
 These found nothing: savepoints, the statements of gh-ost and pt-online-schema-change, duplicates without a key, and four transactions of 50-100 MB, in each of which the owner and the importer were killed, on three nodes with the feed and two replicas.
 
 ## Types inside documents
@@ -123,7 +126,14 @@ The server guessed that `1.50` had been a decimal, and could not know of `1.25`.
 
 The library also omits the line breaks in the base 64 of over 57 bytes, which the server now restores.
 
+A copy of 250,000 documents of 20 scalars, each with a date, took 10.3 s before and 10.8 s after, side by side on four loaded cores. The importer's CPU rose from 0.6 to 3.3 s, and the node's stayed at 9. MySQL's was not measured.
+
+## MariaDB's conditions
+MariaDB logs `ADD COLUMN IF NOT EXISTS` as typed, whether or not it did anything. Dropping the condition and ignoring the error would lose the other clauses of the statement. Teaching the parser would add syntax that MySQL refuses.
+So the importer waits for earlier DDL, asks Varve what exists, and sends the clauses that apply. Nobody else can change the table meanwhile.
+`CREATE OR REPLACE TABLE` is two steps with a position each, so a run can resume between them. `ALTER PROCEDURE` is not passed over, since it can change `SQL SECURITY`.
+
 ## Left open
 - An interrupted first copy begins anew. To resume it, each range would need a position of its own, and the log would be filtered by range.
-- One table cannot be copied again. So DDL that only MariaDB has, such as `ADD COLUMN IF NOT EXISTS`, costs the whole import. So does adding an `AUTO_INCREMENT` key, since each server numbers the rows in its own order.
+- One table cannot be copied again. So DDL that Varve lacks, such as `ALTER PROCEDURE`, costs the whole import. So does adding an `AUTO_INCREMENT` key, since each server numbers the rows in its own order.
 - Nothing larger than 1.5 GB has been copied.
