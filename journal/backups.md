@@ -55,6 +55,7 @@ Stopping at the last manifest would be safe, but would always lose up to 10 s. S
 
 - A search that failed on the newest manifest's ledger kept what that manifest vouched for, and so returned an index's switch without the index. One seed in about 570 showed it. The first test that staged it passed without the fix.
 - The search gave up at the first manifest with a whole ledger, if none of its checkpoints was whole. After an idle retention that is a single, new one. Seed 722 showed it. It now goes on to earlier manifests.
+- One failure is not traced. It came before that fix, among about the first ten seeds, and its message was lost. Some 2,400 runs of those seeds, and 1,500 of others, passed after the fix.
 - A crash between a mirror and its pack left the mirror for ever, since the inventory ignored mirrors.
 - Its own first guess was wrong: that a commit older than the delay of replication must be recovered. The deletion of a segment can overtake its archive, which was traced later, in one seed of 300: with a delay of 5 s, the commit was 5.4 s old, its archive 1.3 s, and its segment's deletion 0.9 s. No object in the replica had it. A test now stages that.
   The first excuse, that the checker found the commit nowhere in the replica, would have passed everything once its decoder fell behind a format. So it must also find the commit at the source.
