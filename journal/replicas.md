@@ -104,3 +104,7 @@ A replica has no cache of the schema's keys. All its reads of pages were 3.2%, s
 - **That open sessions would follow a change to their account.** A test showed that they did not. Two explanations were wrong: that news of it came late, and that the edit was lost.
   A node that only forwards a session's statements never refreshes its accounts. Refreshing them would make forwarding depend on the system database, so the default is promised only to new sessions.
 - **That the owner's lead would do for a replica.** See above.
+
+## A replica that stayed full
+One test failed once in about 35 runs under the race detector, and never in 900 without it. It looked like bad timing, and was a bug. If a commit slipped into the archive that a checkpoint
+ends in, the replica counted that whole archive as log that it would have to hold. So it passed every read on until the next checkpoint. It now counts only the share after the checkpoint. The test is unchanged.

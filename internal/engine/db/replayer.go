@@ -112,7 +112,7 @@ func (r *replayer) moveTo(c ledger.Checkpoint) {
 
 // replayArchives needs the replayer to hold the log up to m's checkpoint.
 func (r *replayer) replayArchives(ctx context.Context, m *manifest.Manifest) error {
-	if r.missingLogBytes(m) > r.spareBytes() {
+	if r.missingLogBytes(m)-r.overlapBytes(m) > r.spareBytes() {
 		return errStandbyFull
 	}
 	archives := make([][]wal.Group, len(m.Archives))
@@ -129,6 +129,17 @@ func (r *replayer) replayArchives(ctx context.Context, m *manifest.Manifest) err
 		return err
 	}
 	return r.extend(ctx, slices.Concat(archives...))
+}
+
+// overlapBytes estimates the part of a missing archive that the replayer holds already, and so will not keep.
+// The archive in which a checkpoint ends may have a whole memtable before that, and one commit after.
+func (r *replayer) overlapBytes(m *manifest.Manifest) int64 {
+	for _, a := range m.Archives {
+		if held := r.held().Seq; a.First.Seq <= held && held < a.Last.Seq {
+			return a.LogBytes() * int64(held-a.First.Seq+1) / int64(a.Last.Seq-a.First.Seq+1)
+		}
+	}
+	return 0
 }
 
 // extend replays those of groups that are new. It does not wait for room: the last writer had
