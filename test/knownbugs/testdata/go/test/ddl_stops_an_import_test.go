@@ -8,7 +8,7 @@ import (
 
 func TestKnownBugSomeDDLStopsAnImport(t *testing.T) {
 	old, node, stopped := startOldMariaDB(t), startLoneNode(t), 0
-	for i, ddl := range []string{"ALTER PROCEDURE p COMMENT 'c'", "ALTER TABLE t DROP FOREIGN KEY IF EXISTS f", "ALTER TABLE t ADD id INT AUTO_INCREMENT PRIMARY KEY"} {
+	for i, ddl := range []string{"ALTER PROCEDURE p COMMENT 'c'", "ALTER TABLE t ADD CONSTRAINT IF NOT EXISTS c CHECK (n < 999)", "ALTER TABLE t ADD id INT AUTO_INCREMENT PRIMARY KEY"} {
 		m := newMoving(t, old, node, fmt.Sprint("shop", i))
 		m.inSession("CREATE TABLE t (n INT); INSERT INTO t SELECT n FROM " + numbers(2) + "; CREATE PROCEDURE p() SELECT 1")
 		m.copyThenStop()
