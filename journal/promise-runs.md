@@ -226,3 +226,48 @@ Turning a feed on fails an open writer that cannot be replayed. That is by desig
 - **The careless client, always through an old node:** 119 and 3 cases, with 13 and 1 acknowledged commits that lost a write, and one `AS OF` that saw such a half.
 - **A failed `CALL` that was undone whole:** 473 and 87. Of these, 25 came through a new node, and the logs show an old owner each time.
 - **`sql_mode` gained a flag:** 9 and 20. Of these, 25 were sessions of a new node, and it has [since been fixed](accepted-settings.md#division-by-zero).
+
+## After the work on speed
+
+A model that had written none of the code made these runs, on four cores of a busy machine, mostly two at a time. Each drew faults for 30 to 120 s.
+"Replicas and feeds" is `-replicas 2 -feeds main,piped,work,quiet0`. The checker excused seven reads in all, under pipelining or provisional reads.
+
+| commit | seed | shape | faults | commits | what broke |
+|---|---|---|---|---|---|
+| 09dcc3f1 | 6620401 | replicas and feeds | 8 | 20,182 | nothing |
+| 09dcc3f1 | 6620402 | tenants; the script failed to spoil any digest | 5 | 50,723 | nothing |
+| 09dcc3f1 | 6620403 | tenants, with the race detector | 4 | 17,899 | nothing |
+| 09dcc3f1 | 6620406 | the same | 4 | 6,272 | nothing |
+| b74146ab | 6620404 | `varve verify --rate 4500 --shops 0` | 13 | 305,325 | nothing |
+| 58c1fec4, with the fix of `IF` below | 6620405 | replicas and feeds, `-overlap 2` | 13 | 28,187 | nothing |
+| **a3342fdb** | 6620407 | the same | 11 | 13,143 | nothing |
+| **a3342fdb** | 6620408 | tenants, with the race detector | 3 | 4,120 | nothing |
+| **a3342fdb** | 6620409 | `varve verify --rate 3500 --shops 0 --replicas 2` | 6 | 183,252 | nothing |
+
+With their stalls, the two runs of `varve verify` averaged 2,600 and 2,400 commits a second. So none held 5,000.
+
+"Tenants" was a throwaway script. Thirty databases had one schema and were sent the same statements, so that they met in every cache. Two to five had 50 to 70 clients, half had replicas, and a third had a feed, which nobody followed.
+Each value named its tenant and its transaction. Each fault struck the node whose shared log had most members: a kill, a pause of 9 s, or a kill and then a successor's, 1 to 3 s later. The judge was not tried on a planted bug.
+
+| what is promised | how it was judged |
+|---|---|
+| No reply has another session's or tenant's values | Packets with user variables, prepared statements, `CALL`s and echoes of up to 150 KB, with and without TLS, through every node. Replays and gathered replies were not counted. |
+| `KILL QUERY` spares later statements, and what it stops has no effect | 10,085 kills raced a statement, and 5,820 hit it. |
+| Reads are fresh, on replicas too, and after a pause | 39,619 reads of the tenant's latest acknowledged row. |
+| A writer notices a change of schema | 87 indexes, built beside the writers, agreed with their tables. |
+| A digest is only a copy | Of 15, five had a bit flipped, four were deleted and three were cut short, as each appeared. Every acknowledged row outlasted the loss of all machines, and no refused one was there. |
+| A host name leads to the owner | Only looked at, before the faults, with some odd names. |
+| The design's five promises, and 61, 62, 66 and 67 | By the two checkers' rules. Followers were sent 54,884 commits. |
+
+**Not checked:** promise 63, backups, moving in, overload, a roll from 0.2.0, a hung disk, a cut of the power, and the collector. No tenant was heavy enough to be left out of a digest, or to raise a shared log's pace.
+The checker's narrower excuses and the test of a crowd that wakes were read, and are at least as strict as what they replace.
+
+### Two older wrong answers
+
+To test shared plans, 5,428 statements with user variables were each run from the cache, planned afresh, on 1fb1e0fd and on MySQL 8.4. The first three always agreed.
+MySQL differed in 364, mostly by an error or by a number's spelling, and those were not all traced. One was a wrong number, and trying 17 types in pairs around it found another.
+
+- **`LAG(id, 1, rate)` showed 0.125 as 0**, since the result took its places from the first argument alone.
+- **`SUM(IF(billable, duration, 0))` took `01:30:00` for 1.** The choice is of type text, but MySQL asks the chosen result for its number. The fix is in `coerce`, which arithmetic, comparisons and aggregates share.
+  Of 256 pairs of types, that took the differences in `SUM` from 111 to 13. It also took those in `CAST(... AS SIGNED)` from 12 to 115, since MySQL does read the text there, so that is left as it was.
+  An index of release 0.2.0 on such an expression is no longer taken to be unchanged. Bit operators and outer queries are [a known issue](../docs/known-issues.md#numbers-and-dates), as is a choice between a date and a time.
