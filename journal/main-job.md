@@ -149,3 +149,29 @@ The worst run counts. The targets ask for five runs, and these are three.
 | reads beside `CALL`s, packets and `pipelined` | p99 10 | 6.8 | met, with no distance |
 | reads with `locked` | p99 10 | 80 | **missed** |
 | 100 tenants, three tries | p99 450; the quieter half 220 | | not measured here; [one earlier run](hot-row-bound.md#results) had 340 and 167 |
+
+## With replicas, backups and the work reordered
+
+`a2f79b79` ran in turn with `1fb1e0fd`, three times each, by [the same method](#with-early-refusals-and-commits-dated-ahead). **No run was quiet.**
+Of about 2,500 CPU-seconds in a run, the host withheld 388, 391 and 130 from the new build, and 44, 664 and 310 from the old. We do not know how that fell between a run's two waves.
+
+| case | build | commits/s | p50 | p99 | edits' p99 | cooler sales' p99 | reads' p99 | CPU |
+|---|---|---|---|---|---|---|---|---|
+| `--tries 3` | new | 4,419, 4,333, 4,449 | 106, 212, 102 | 359, 680, 349 | 163, 428, 156 | 303, 588, 297 | 112, 295, 108 | 961, 981, 946 |
+| | old | 4,410, 3,655\*, 4,128 | 106, 3,418, 736 | 357, 7,565, 1,834 | 162, 4,735, 965 | 293, 4,842, 1,286 | 108, 3,963, 849 | 1,018, 1,047, 1,074 |
+| `--sale call` | new | 4,962, 5,068, 5,014 | 154, 143, 145 | 329, 164, 166 | 312, 169, 181 | 346, 162, 162 | 151, 103, 8.6 | 874, 871, 845 |
+| | old | 5,011, 5,050, 5,015 | 136, 155, 139 | 161, 339, 175 | 169, 363, 193 | 157, 335, 171 | 3.7, 183, 8.8 | 674, 885, 699 |
+| `--sale packet` | new | 5,003, 5,007, 5,015 | 160, 143, 142 | 362, 163, 236 | 381, 169, 254 | 356, 160, 229 | 193, 7.8, 89 | 1,055, 920, 931 |
+| | old | 5,008, 5,315, 5,003 | 138, 1,789, 141 | 161, 2,206, 173 | 167, 2,210, 188 | 159, 2,202, 168 | 5.4, 2,051, 9.0 | 1,394, 1,683, 1,378 |
+| `--hot-rows locked` | new | 5,004, 4,548\*, 4,996 | 140, 261, 142 | 161, 7,123, 167 | 162, 1,316, 171 | 159, 1,334, 165 | 99, 1,207, 3.1 | 889, 1,047, 876 |
+| | old | 4,999, -, - | 144 | 166 | 167 | 164 | 4.7 | 914 |
+| `--hot-rows pipelined` | new | 5,030, 5,022, 5,005 | 142, 172, 140 | 163, 384, 171 | 166, 355, 177 | 162, 371, 168 | 68, 188, 96 | 916, 901, 892 |
+| | old | 4,987, -, 4,555\* | 142, 1,120 | 166, 5,354 | 169, 1,535 | 164, 1,554 | 6.1, 1,365 | 954, 1,061 |
+
+A star marks a run that fell behind, so that its waits are too low. A dash is one that did not finish within the 42 s allowed, and has no audit. Every other audit balanced.
+With three tries the new build turned away 11.80, 13.03 and 11.64%, and the old 11.64, 8.86 and 11.92%. The other two starred runs turned away 14 and 10 transactions.
+
+- A packet costs a third less CPU, and the interactive cases 3 to 7% less in the calmer runs.
+- **A `CALL` may cost more**: 871 and 845 µs against 674 and 699 in the calmer runs. But the client, which was the same program, also took 13% more.
+- **Reads may wait more often.** Of the runs with commits dated ahead and a p99 of at most 175 ms, the reads' p99 was 68 to 103 ms in four of the new build's seven, and in none of the old one's six.
+- The margin is still small: both builds fell behind when the processors faltered.
