@@ -175,3 +175,20 @@ With three tries the new build turned away 11.80, 13.03 and 11.64%, and the old 
 - **A `CALL` may cost more**: 871 and 845 µs against 674 and 699 in the calmer runs. But the client, which was the same program, also took 13% more.
 - **Reads may wait more often.** Of the runs with commits dated ahead and a p99 of at most 175 ms, the reads' p99 was 68 to 103 ms in four of the new build's seven, and in none of the old one's six.
 - The margin is still small: both builds fell behind when the processors faltered.
+
+### The same builds on a quiet host
+
+`21d1e708`, a few fixes later, ran beside `1fb1e0fd` on an idle machine of 32 cores. The host withheld under 2 CPU-seconds in each run. These are the server's µs for a commit.
+The first three rows are `scripts/bench-cpu` with `--photos 100000 --accounts 20000`, prepared, and measured for 6 to 9 s. The last is `scripts/bench --sale call` as above, on 10 cores each. Every audit balanced.
+
+| | `1fb1e0fd` | `21d1e708` | MariaDB 10.11 | commits per core against MariaDB |
+|---|---|---|---|---|
+| the sale, on one core | 355, 368, 348 | 337, 332, 342 | 423, 459, 456 | 1.26, 1.38, 1.33 |
+| the mix, pipelined and without images, on one core | 530, 483, 537 | 502, 505, 422 | 693, 683, 695 | 1.38, 1.35, 1.65 |
+| the sale, on eight cores | 433, 444, 393 | 411, 452, 425 | 488, 469, 470 | 1.19, 1.04, 1.11 |
+| a `CALL`, at 5,000 a second | 674, 677, 661 | 671, 659, 651 | | |
+
+On eight cores the new build made 18,799, 17,143 and 18,177 commits a second, and the old 17,926, 17,434 and 19,747: no clear change. MariaDB ran afterwards, alone, and made 12,889 to 13,381 at 79% busy.
+
+**So a `CALL` costs no more.** Its p99 was 167, 160 and 161 ms, against 160, 161 and 164.
+The doubt about reads remains: their p99 was 8.4, 4.9 and **78** ms, against 5.3, 5.6 and 5.7. But `b1aeb69e` also had one such run in twelve.
