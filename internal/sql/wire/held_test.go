@@ -78,6 +78,13 @@ func TestRepliesToATransactionThatIsSentAhead(t *testing.T) {
 	other.must(add)
 	c.expectAhead("1213 1213 1213 1213", add+" and n < 4", "insert into t values (2, 0)", "set @n = 8", "commit")
 	c.expectAhead("[1] [2]", "select count(*) from t", "select @n")
+
+	// A proxy may deliver the rest only after it has acknowledged the error.
+	c.expectAhead("ok [4]", "begin", "select n from t where id = 1")
+	other.must(add)
+	c.expectAhead("1213", add+" and n < 5")
+	c.expectAhead("1213", "insert into t values (2, 0)")
+	c.expectAhead("ok [1]", "rollback", "select count(*) from t")
 }
 
 func TestForwardedRepliesToATransactionThatIsSentAhead(t *testing.T) {
