@@ -102,7 +102,20 @@ These runs had `--sale call` at 1,500 commits/s and 58 MB/s, with the node, the 
 | spread, against no backup | 732 (beside a compiler), 325, 263 | 209, 187, 239 | 10.7 |
 | spread, against bursts | 207, 186, 416 | 413, 333, 501 | 10.9 |
 
-So spreading won each of its three pairs, for 3 s of lag, but the noise is as large as what is left. That the p99 is unchanged at 5,000 commits a second has not been shown. On those cores that rate is an overload even with no backup.
+So spreading won each of its three pairs, for 3 s of lag, but the noise is as large as what is left.
+
+At 5,000 commits a second, `2e3b746a` ran with and without a backup side by side, on 16 cores each: `--sale call --images 0.012 --duration 20s --warmup 8s`.
+The host withheld 9% of the time in the first run, and 1% or less in the others. Every audit balanced.
+
+| | no backup | following |
+|---|---|---|
+| worst lag, s | | 12.2, 11.8, 11.2 |
+| p99, ms | 231, 166, 162 | **373**, 168, 169 |
+| p99 of commits with an image, ms | 440, 377, 370 | 573, 373, 374 |
+| reads' p99, ms | 96, 69, 4 | 195, 5, 69 |
+| server's CPU for each commit, µs | 912, 734, 762 | 967, 796, 832 |
+
+The lag meets its target of 30 s. In the calmer runs the p99 rose by 2 and 7 ms, which is about the spread between runs. With processors withheld it rose by 142.
 
 Recovering 2.3 to 2.5 GiB on the idle machine, the database served after 2.9, 3.1 and 2.9 s, and had been copied 10.7, 10.7 and 10.3 s later, its opening included. Nothing before serving depends on the size.
 

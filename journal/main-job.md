@@ -192,3 +192,19 @@ On eight cores the new build made 18,799, 17,143 and 18,177 commits a second, an
 
 **So a `CALL` costs no more.** Its p99 was 167, 160 and 161 ms, against 160, 161 and 164.
 The doubt about reads remains: their p99 was 8.4, 4.9 and **78** ms, against 5.3, 5.6 and 5.7. But `b1aeb69e` also had one such run in twelve.
+
+### All five cases again
+
+`e258800a` ran alone, by the same method. The host withheld 21, 30 and 86 CPU-seconds of about 2,400. Every audit balanced.
+
+| case | commits/s | p50 | p99 | edits' p99 | cooler sales' p99 | reads' p99 | CPU |
+|---|---|---|---|---|---|---|---|
+| `--tries 3` | 4,454, 4,434, 4,444 | 106, 106, 108 | 358, 354, 366 | 168, 164, 161 | 309, 296, 311 | 113, 108, 110 | 973, 972, 980 |
+| `--sale call` | 5,004, 5,016, 4,970 | 138, 140, 140 | 159, 158, 159 | 166, 164, 164 | 156, 156, 158 | 3.0, 2.8, 82 | 702, 713, 663 |
+| `--sale packet` | 4,978, 5,008, 5,007 | 139, 142, 140 | 161, 161, 165 | 165, 168, 171 | 158, 159, 161 | 7.3, 4.7, 6.7 | 791, 772, 748 |
+| `--hot-rows locked` | 5,007, 5,005, 4,963 | 139, 138, 142 | 171, 157, 170 | 171, 159, 168 | 169, 156, 166 | 79, 3.3, 81 | 908, 894, 891 |
+| `--hot-rows pipelined` | 4,995, 4,970, 4,980 | 140, 141, 143 | 182, 161, 170 | 186, 164, 175 | 178, 160, 169 | 7.7, 3.0, 79 | 942, 918, 918 |
+
+The first row turned away 11.56, 11.76 and 11.50%, and the others none. [The targets](#the-targets-for-hot-rows) are missed by the cooler sales, by the p99 of `locked` and of `pipelined`, and by the reads beside all but packets.
+
+The reads' p99 is either under 8 ms or about 80, the latter in four runs of twelve. We guess that the lead [went off for 2 s](dating-commits-ahead.md#how-it-works) in those. That was not traced.

@@ -271,3 +271,10 @@ MySQL differed in 364, mostly by an error or by a number's spelling, and those w
 - **`SUM(IF(billable, duration, 0))` took `01:30:00` for 1.** The choice is of type text, but MySQL asks the chosen result for its number. The fix is in `coerce`, which arithmetic, comparisons and aggregates share.
   Of 256 pairs of types, that took the differences in `SUM` from 111 to 13. It also took those in `CAST(... AS SIGNED)` from 12 to 115, since MySQL does read the text there, so that is left as it was.
   An index of release 0.2.0 on such an expression is no longer taken to be unchanged. Bit operators and outer queries are [a known issue](../docs/known-issues.md#numbers-and-dates), as is a choice between a date and a time.
+
+## Offered 5,000 a second, on 32 cores
+
+`varve verify --rate 5000 --duration 90s` ran once at e258800a, with seed 383041924. **Every promise held**, through 15 faults and 238,448 commits, with 8,683 transactions in doubt. `varve check` found no corruption.
+
+From the 36th to the 70th second it made 4,680 commits a second, through cut peers, a cut from etcd and a stop. In the last 12 of those seconds, with only the store's weather, it made 4,910.
+Over the whole load the mean was 2,430. The longest stall was 25.4 s, when a loss of power, a corrupt pack and a full link overlapped. After every node was destroyed, it stalled for 8.1 s in which service was possible.

@@ -72,7 +72,8 @@ These are three runs on an idle machine of 32 cores, with three replicas. Each n
 
 The first row flatters replicas, since the same 384 connections are spread over three nodes. On a loaded machine, killing one of two replicas failed 4 lookups of 12,000, and no sale.
 The 205 is not explained. The 184 looks like pages fetched from the store, and reading the code found a way: a row that readers had found in the memtable was in no cache, so a changeover left it cold.
-A test on virtual time showed that. Replicas now keep a sample of those keys, and load them too. The table has not been measured since.
+A test on virtual time showed that. Replicas now keep a sample of those keys, and load them too.
+After that, at `2e3b746a`, a lookup's p99 was **16.4**, 9.3 and 10.8 ms, and the sales' 169, 167 and 163. Those runs took 20 s, after 8 s of warming up, in whose first 5 s the sales' p99 was 1.0 to 1.2 s. The other rows were not measured again.
 
 **The lead was too short.** On the owner, a commit that is due but not durable holds up only the readers of its rows. On a replica it holds up all.
 These are with one replica, 1,500 sales and 1,000 lookups a second, on four cores of a loaded machine. The last two ran side by side for 40 s, and the first for 8 s.
