@@ -278,3 +278,44 @@ MySQL differed in 364, mostly by an error or by a number's spelling, and those w
 
 From the 36th to the 70th second it made 4,680 commits a second, through cut peers, a cut from etcd and a stop. In the last 12 of those seconds, with only the store's weather, it made 4,910.
 Over the whole load the mean was 2,430. The longest stall was 25.4 s, when a loss of power, a corrupt pack and a full link overlapped. After every node was destroyed, it stalled for 8.1 s in which service was possible.
+
+## The last commit, and a backup under kills
+
+A model that had written none of the code ran e258800a on four cores of a busy machine, mostly two runs at a time. Each drew faults for 45 to 120 s, at about 200 commits a second.
+
+| seed | shape | faults | commits | what broke |
+|---|---|---|---|---|
+| 3390501 | replicas and feeds | 8 | 25,805 | nothing |
+| 3390502 | the same, `-overlap 2`; no kill was drawn | 9 | 16,345 | nothing |
+| 3390503 | [a backup that follows](promise-runs-backup.py) | 5 | 12,077 | nothing |
+| 3390504 | replicas and feeds, `-overlap 2 -faults kill,kill-twice,move-and-kill` | 9 | 13,081 | nothing |
+
+The first two excused five reads, under pipelining or provisional reads. In the third, the owner was killed four times, and came back twice with an empty disk. Then the nodes, etcd and their store were killed under load.
+The backup's store throttled, failed and gave stale listings.
+
+| what is promised | how it was judged |
+|---|---|
+| The design's five promises, and 61, 62, 66 and 67 | By the checker's rules. In the first two runs, followers were sent 35,306 commits. |
+| `--follow` rides out failovers | One command ran throughout, though the node that it was given was killed twice. |
+| A lost region costs at most 30 s of commits | It cost the last 5.2 s, or 1,269 commits. |
+| A recovered database has a state that its source had | Its 10,894 transactions were whole, with their large values. None had been refused, and none was missing that was acknowledged before one of them began. |
+| A backup recovers any time exactly | Two recoveries to a commit's time had just the commits up to it. `varve check` passed on the backup. |
+
+**Not checked:** 5,000 commits a second, overload, promise 63, moving in, a roll from 0.2.0, a hung disk, a cut of the power, the collector, `--all`, a replicated bucket, and faults during a recovery.
+
+One thing was slow: `SELECT MD5(body)` over cold large values fetched them one at a time, at under 8 a second.
+
+### The last changes
+
+- **A successor does not go on releasing a dropped table.** Only a checkpoint sets the timer of the next. So after a clean handover, an idle database kept 2,709 subtrees for a simulated hour, during which it may not be closed.
+  A write or a round of the collector starts it again, and nothing is lost. Setting the timer when the checkpointer starts cured it in a trial.
+- **A standby's share of an archive** is only estimated, by the count of commits. The replay still enforces the limit for each record, so a wrong estimate costs a fetch. No test stages that case.
+- **The test of a late pipeline** only gains assertions. It passed 20 times, and fails with its planted bug.
+- **The backups' judge of lost commits** excuses strictly less than before. It still believes any obstacle that mentions the schema.
+- **The simulation lets a digest be deleted** only once its log has been collected. A digest fences nothing, so that is as strict.
+
+Of [the arguments that a fault has no fix](what-a-node-cannot-know.md), three still show only a cost, in part. The others hold, and so does the new one for an idle spell.
+
+- **A freeze beside slow replies.** Refusing B gives an error, and no wrong answer. Varve already refuses such a B where the dates leap by over 2 s. The page also names a fix that was not built.
+- **A freeze of under 2 s, if the node lives.** The restore could wait for NTP's next sample.
+- **An older copy, or one at a new address, when the others' ports refuse connections.** etcd shows that the store differs. B could be told to take a new `--etcd-prefix`, as it is when the others are silent.
