@@ -71,7 +71,7 @@ func (d *DB) Checkpoint(ctx context.Context) error {
 
 // run starts a checkpoint when one is due or asked for. While the database is idle it has no timer running.
 func (c *checkpointer) run() {
-	var due <-chan time.Time
+	due := c.nextRelease(0) // the last owner may have left some
 	for {
 		var done chan struct{}
 		var ingest *ingestRequest

@@ -110,3 +110,22 @@ func TestAClearedSpanIsReleasedByCheckpointsThatFollowClosely(t *testing.T) {
 		f.check()
 	})
 }
+
+func TestASuccessorGoesOnReleasingAClearedSpan(t *testing.T) {
+	runWith(t, buffered, func(f *fixture) {
+		f.setRows(700_000, 1, kv.NewValue(make([]byte, 40)))
+		_, err := f.db.Commit(f.ctx, kv.Batch{Clears: []kv.Span{kv.Prefix([]byte("k"))}})
+		f.must(err)
+		f.must(f.db.Checkpoint(f.ctx))
+		f.must(f.db.Close(f.ctx))
+		f.open(f.db.Manifest().Lineage.DB)
+		if !f.db.InMaintenance() {
+			t.Fatal("nothing was left to release")
+		}
+		time.Sleep(time.Hour)
+		if f.db.InMaintenance() {
+			t.Errorf("%d subtrees are left, and keep the database open", f.db.Manifest().Checkpoint.Ledger.Detached)
+		}
+		f.check()
+	})
+}
