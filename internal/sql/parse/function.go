@@ -1,0 +1,51 @@
+package parse
+
+import "github.com/dolthub/vitess/go/vt/sqlparser"
+
+// Returns is the direction of a stored function's result. The tree of CREATE FUNCTION
+// is that of a CREATE PROCEDURE whose last parameter has this direction, and no name.
+const Returns sqlparser.ProcedureParamDirection = "returns"
+
+// FunctionObject is a stored function.
+const FunctionObject Object = "function"
+
+// Signature returns a routine's parameters, and the type of its result if it is a function.
+func Signature(spec *sqlparser.ProcedureSpec) (_ []sqlparser.ProcedureParam, result *sqlparser.ColumnType) {
+	if last := len(spec.Params) - 1; last >= 0 && spec.Params[last].Direction == Returns {
+		return spec.Params[:last], &spec.Params[last].Type
+	}
+	return spec.Params, nil
+}
+
+// ObjectOf says whether a routine is a procedure or a function.
+func ObjectOf(spec *sqlparser.ProcedureSpec) Object {
+	if _, result := Signature(spec); result != nil {
+		return FunctionObject
+	}
+	return ProcedureObject
+}
+
+// AlterRoutine is ALTER PROCEDURE or ALTER FUNCTION.
+type AlterRoutine struct {
+	definition
+	Object          Object
+	Name            ObjectName
+	Characteristics []sqlparser.Characteristic
+}
+
+// Do is DO, which runs a SELECT of its list and discards the row.
+type Do struct {
+	sqlparser.Commit // only to make it a sqlparser.Statement
+	Query            *sqlparser.Select
+}
+
+// GetDiagnostics is GET DIAGNOSTICS.
+type GetDiagnostics struct {
+	sqlparser.Commit // as in Do
+	Stacked          bool
+	Condition        sqlparser.Expr // its number, or nil for the items of the statement
+	Items            []DiagnosticsItem
+}
+
+// DiagnosticsItem assigns an item, whose name is in lower case, to a variable. That of a user variable begins with @.
+type DiagnosticsItem struct{ Variable, Name string }
