@@ -89,23 +89,32 @@ func (s *reshaper) confirm(ctx *sql.Context, stored kv.Value, rowNumber int, blo
 	return nil
 }
 
-// entryOf returns the entry of a stored row, which is about to be changed. In an unconfirmed table another release
-// may have given it another key. The change is then refused, as it would leave that entry behind.
-func (w *writer) entryOf(ctx *sql.Context, ix *index, r sql.Row, old storedRow) (indexEntry, error) {
-	e, err := ix.entry(ctx, r, old.key)
+// storedEntries returns the entries of a stored row, which is about to be changed. In an unconfirmed table another release
+// may have given one another key. The change is then refused, as it would leave that entry behind.
+func (w *writer) storedEntries(ctx *sql.Context, ix *index, r sql.Row, old storedRow) (entrySet, error) {
+	entries, err := ix.entriesOf(ctx, r, old.key)
 	if err != nil || !w.indexVirtual || w.def.Semantics == version.LatestExpressions || !isOnVirtual(w.def, *ix.def) {
-		return e, err
+		return entries, err
 	}
+	for _, e := range entries.list() {
+		if err := w.requireEntry(ctx, e, old); err != nil {
+			return entrySet{}, err
+		}
+	}
+	return entries, nil
+}
+
+func (w *writer) requireEntry(ctx *sql.Context, e indexEntry, old storedRow) error {
 	if stored, err := w.tx.Get(ctx, e.Key, forWrite); err != nil || stored.Exists() {
-		return e, err
+		return err
 	}
 	if now, err := w.tx.Get(ctx, old.key, forWrite); err != nil {
-		return e, err
+		return err
 	} else if !bytes.Equal(now, old.value) {
-		return e, txn.ErrConflict // the row has been changed since it was read
+		return txn.ErrConflict // the row has been changed since it was read
 	}
-	return e, errUnsupported("changing a row whose entry in index %s of table %s another release computed differently; rebuild it with %s",
-		ix.def.Name, w.def.Name, forceStatement(w.def))
+	return errUnsupported("changing a row whose entry in index %s of table %s another release computed differently; rebuild it with %s",
+		e.index.def.Name, w.def.Name, forceStatement(w.def))
 }
 
 // noteUnconfirmed counts, for a Verifier, what would be corruption in a table that this release had computed.

@@ -121,14 +121,16 @@ func (d derivation) emitRow(l *layout, r sql.Row, locator []byte, held []base.Bl
 
 func (d derivation) emitSecondaries(indexes []*index, r sql.Row, rowKey []byte) error {
 	for _, ix := range indexes {
-		e, err := ix.entry(d.ctx, r, rowKey)
-		if err == nil {
-			err = e.Check()
-		}
+		entries, err := ix.entriesOf(d.ctx, r, rowKey)
 		if err != nil {
 			return err
 		}
-		d.emit(job.Entry{Write: e.Write, Unique: e.exclusive})
+		for _, e := range entries.list() {
+			if err := e.Check(); err != nil {
+				return err
+			}
+			d.emit(job.Entry{Write: e.Write, Unique: e.exclusive})
+		}
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ import (
 // from a key. With them, an entry answers for all those columns without its row.
 type index struct {
 	def    *catalog.Index
+	kind   indexKind
 	table  *layout
 	prefix []byte
 	parts  []part
@@ -59,6 +60,7 @@ type part struct {
 
 func newIndex(l *layout, def *catalog.Index) (*index, error) {
 	ix := &index{def: def, table: l, prefix: def.ID.DataPrefix()}
+	ix.kind = ordered{ix}
 	for _, p := range def.Parts {
 		i := l.def.ColumnWithID(p.Column)
 		if i < 0 {
@@ -135,18 +137,10 @@ func (ix *index) differs(ctx *sql.Context, a, b sql.Row) bool {
 	return slices.ContainsFunc(ix.parts, func(p part) bool { return !row.Same(ctx, a[p.ordinal], b[p.ordinal]) })
 }
 
-// indexEntry is what a secondary index holds for one row.
-type indexEntry struct {
-	index *index
-	kv.Write
-	exclusive bool // no other row may have this key
-}
-
 // bareEntry is the value of most entries. It is shared: values are never modified.
 var bareEntry = kv.NewValue([]byte{0})
 
-func (ix *index) entry(ctx *sql.Context, r sql.Row, rowKey []byte) (indexEntry, error) {
-	locator := rowKey[len(ix.table.primary.prefix):]
+func (ix *index) entry(ctx *sql.Context, r sql.Row, locator []byte) (indexEntry, error) {
 	key, hasNull, err := ix.key(ctx, r, len(locator))
 	if err != nil {
 		return indexEntry{}, err

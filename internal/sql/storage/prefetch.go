@@ -70,8 +70,8 @@ func (t *Table) Prefetcher(env *expr.Env, scan *plan.Scan) plan.Prefetcher {
 func (p *prefetcher) Add() {
 	for i, path := range p.paths {
 		if len(p.spans[i]) < maxPrefetchRows {
-			spans, _ := path.index.spansOf(p.env, path.Ranges) // the read itself reports an error, if it gets so far
-			p.spans[i] = append(p.spans[i], spans...)
+			selected, _ := path.index.kind.find(p.env, path.Ranges) // the read itself reports an error, if it gets so far
+			p.spans[i] = append(p.spans[i], selected.spans...)
 		}
 	}
 }

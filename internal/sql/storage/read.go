@@ -135,23 +135,23 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 	if r.paths[0].point {
 		return r.readPoint(env, tx, &r.paths[0], yield)
 	}
-	var few [2][]indexSpan
-	spans := few[:0]
+	var few [2]selection
+	selected := few[:0]
 	for _, path := range r.paths {
-		ofPath, err := path.index.spansOf(env, path.Ranges)
+		ofPath, err := path.index.kind.find(env, path.Ranges)
 		if err != nil {
 			return err
 		}
-		spans = append(spans, ofPath)
+		selected = append(selected, ofPath)
 	}
 	if r.locksLate() {
-		return r.readSorted(env, tx, spans[0], yield)
+		return r.readSorted(env, tx, selected[0].spans, yield)
 	}
 	view := tx.Freeze()
 	for i := range r.paths {
 		w := indexWalk{accessPath: &r.paths[i], ctx: env.Ctx, tx: tx, view: view, access: r.access, window: firstPrefetchRows(r.scan)}
-		err := w.run(spans[i], func(f found) error {
-			if seen, err := r.reached(env.Ctx, tx, spans[:i], f); err != nil || seen {
+		err := w.run(selected[i].spans, func(f found) error {
+			if seen, err := r.reached(env.Ctx, tx, selected[:i], f); err != nil || seen {
 				return err
 			}
 			return r.emit(env, tx, &r.paths[i], f, yield)
@@ -202,31 +202,24 @@ func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield f
 	return r.emit(env, tx, path, found{key, value}, yield)
 }
 
-// reached reports whether a row is in the spans of the first paths. Working that out
+// reached reports whether a row is in the selections of the first paths. Working that out
 // from the row takes no memory, as a set of the keys yielded so far would.
-func (r *reader) reached(ctx *sql.Context, tx *txn.Txn, spans [][]indexSpan, f found) (bool, error) {
+func (r *reader) reached(ctx *sql.Context, tx *txn.Txn, selected []selection, f found) (reached bool, err error) {
 	var indexed sql.Row
-	for i := range spans {
-		ix, key := r.paths[i].index, f.key
-		if !ix.isPrimary() {
-			var err error
-			if indexed == nil {
-				indexed, err = ix.table.decodeIndexed(ctx, f.value, tx)
-			}
-			if err != nil {
-				return false, err
-			}
-			entry, err := ix.entry(ctx, indexed, f.key)
-			if err != nil {
-				return false, err
-			}
-			key = entry.Key
+	for i := 0; i < len(selected) && !reached && err == nil; i++ {
+		ix := r.paths[i].index
+		if ix.isPrimary() {
+			reached = ix.holds(selected[i].spans, f.key)
+			continue
 		}
-		if ix.holds(spans[i], key) {
-			return true, nil
+		if indexed == nil {
+			indexed, err = ix.table.decodeIndexed(ctx, f.value, tx)
+		}
+		if err == nil {
+			reached, err = ix.kind.reaches(ctx, selected[i], indexed, f.key)
 		}
 	}
-	return false, nil
+	return reached, err
 }
 
 // emit writes the scan's columns to env, and yields.

@@ -171,12 +171,12 @@ func (s statistics) RowsInIfWarm(env *expr.Env, planned *plan.Index, ranges []pl
 
 func (s statistics) rowsIn(ctx context.Context, env *expr.Env, planned *plan.Index, ranges []plan.Range) (sum float64, known bool) {
 	ix := s.table.layout.indexOf(planned)
-	spans, err := ix.spansOf(env, ranges)
+	selected, err := ix.kind.find(env, ranges)
 	if err != nil {
 		return s.Rows(env), false
 	}
 	known = true
-	spans = slices.DeleteFunc(spans, func(s indexSpan) bool { return s.aside }) // or a sample would have little else
+	spans := slices.DeleteFunc(selected.spans, func(s indexSpan) bool { return s.aside }) // or a sample would have little else
 	samples := min(len(spans), estimatedSpans)
 	for i := range samples {
 		span := spans[i*len(spans)/samples]

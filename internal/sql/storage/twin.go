@@ -31,6 +31,7 @@ func (ix *index) newTwin() *index {
 	def := *ix.def
 	def.ID = def.Twin
 	twin := &index{def: &def, table: ix.table, prefix: def.ID.DataPrefix(), parts: ix.parts, prefixes: ix.prefixes, isTwin: true}
+	twin.kind = ordered{twin}
 	twin.describe(nil)
 	return twin
 }

@@ -222,8 +222,8 @@ func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 func (v *Verifier) checkTable(l *layout) error {
 	rows := v.sum.Found[l.primary.def.ID].Entries
 	v.report.Rows += rows
-	for i := range l.secondaries {
-		if err := v.checkIndex(l, i, rows); err != nil {
+	for _, ix := range l.secondaries {
+		if err := v.checkIndex(l, ix, rows); err != nil {
 			return err
 		}
 	}
@@ -235,8 +235,7 @@ func (v *Verifier) checkTable(l *layout) error {
 	return nil
 }
 
-func (v *Verifier) checkIndex(l *layout, i int, rows int64) error {
-	ix := l.secondaries[i]
+func (v *Verifier) checkIndex(l *layout, ix *index, rows int64) error {
 	found := v.sum.Found[ix.def.ID]
 	v.report.Entries += found.Entries
 	if found == v.sum.Wanted[ix.def.ID] || v.sum.hides(ix.span()) || v.sum.hides(l.primary.span()) {
@@ -250,18 +249,18 @@ func (v *Verifier) checkIndex(l *layout, i int, rows int64) error {
 	} else {
 		v.problem("table %s, index %s: its entries are not those of the rows", ix.table.def.Name, ix.def.Name)
 	}
-	return v.nameWrongEntries(l, i)
+	return v.nameWrongEntries(l, ix)
 }
 
-// nameWrongEntries looks up each row's entry in one index.
-func (v *Verifier) nameWrongEntries(l *layout, i int) error {
+// nameWrongEntries looks up each row's entries in one index.
+func (v *Verifier) nameWrongEntries(l *layout, ix *index) error {
 	var pending []indexEntry
 	err := each(v.view.Scan(v.ctx, l.primary.span(), kv.Ascending), func(key []byte, value kv.Value) error {
 		if len(v.report.Problems) == maxProblems {
 			return errStop
 		}
 		if entries, err := checkRow(v.ctx, l, v.blobs, key, value); err == nil { // or else it has been reported
-			pending = append(pending, entries[i])
+			pending = append(pending, slices.DeleteFunc(entries, func(e indexEntry) bool { return e.index != ix })...)
 		}
 		if len(pending) < verifyBatch {
 			return nil

@@ -89,7 +89,7 @@ func (p *VerifierPart) Add(key []byte, value kv.Value) {
 	}
 }
 
-// checkRow returns the entries that a row should have, one for each secondary index.
+// checkRow returns the entries that a row should have in the secondary indexes.
 func checkRow(ctx *sql.Context, l *layout, blobs BlobSource, key []byte, value kv.Value) (entries []indexEntry, _ error) {
 	r, err := decode(ctx, l.whole, value, blobs)
 	if err == nil && l.indexVirtual {
@@ -107,11 +107,11 @@ func checkRow(ctx *sql.Context, l *layout, blobs BlobSource, key []byte, value k
 		return nil, fmt.Errorf("its key should be %x", own)
 	}
 	for _, ix := range l.secondaries {
-		e, err := ix.entry(ctx, r, key)
+		own, err := ix.entriesOf(ctx, r, key)
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, e)
+		entries = append(entries, own.list()...)
 	}
 	return entries, nil
 }

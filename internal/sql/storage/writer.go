@@ -174,28 +174,48 @@ func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow,
 		if !all && !ix.differs(ctx, before, r) {
 			continue
 		}
-		var gone, added indexEntry
+		var gone, added entrySet
 		if before != nil {
-			gone, err = w.entryOf(ctx, ix, before, old)
+			gone, err = w.storedEntries(ctx, ix, before, old)
 		}
 		if r != nil && err == nil {
-			added, err = ix.entry(ctx, r, key)
+			added, err = ix.entriesOf(ctx, r, key)
 		}
-		moved := !bytes.Equal(gone.Key, added.Key)
-		if moved && added.exclusive && err == nil {
-			err = w.claim(ctx, added, r, old.key)
-		} else if added.exclusive && err == nil {
-			err = w.claimIfRespelled(ctx, ix, old, r)
+		if err == nil {
+			writes, err = w.replaceEntries(ctx, writes, gone.list(), added.list(), old, r)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if before != nil && moved {
-			writes = append(writes, kv.Write{Key: gone.Key})
+	}
+	return writes, nil
+}
+
+// replaceEntries appends the difference between the entries of old and those of r, in one index.
+func (w *writer) replaceEntries(ctx *sql.Context, writes []kv.Write, gone, added []indexEntry, old storedRow, r sql.Row) (_ []kv.Write, err error) {
+	for _, e := range added {
+		for len(gone) > 0 && bytes.Compare(gone[0].Key, e.Key) < 0 {
+			writes, gone = append(writes, kv.Write{Key: gone[0].Key}), gone[1:]
 		}
-		if r != nil {
-			writes = append(writes, added.Write)
+		var had kv.Value
+		if len(gone) > 0 && bytes.Equal(gone[0].Key, e.Key) {
+			had, gone = gone[0].Value, gone[1:]
 		}
+		switch {
+		case e.exclusive && had.Exists(): // it is written even if it is the same, as its lock covers the values: see holder
+			err = w.claimIfRespelled(ctx, e.index, old, r)
+		case e.exclusive:
+			err = w.claim(ctx, e, r, old.key)
+		case bytes.Equal(had, e.Value):
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		writes = append(writes, e.Write)
+	}
+	for _, e := range gone {
+		writes = append(writes, kv.Write{Key: e.Key})
 	}
 	return writes, nil
 }

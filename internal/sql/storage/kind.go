@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+// indexKind is what differs between kinds of index. Writes, builds, imports and checks know an index only by
+// the entries that it gives a row, and reads and estimates by the selection that it makes of a plan's ranges.
+type indexKind interface {
+	// entries returns what the index holds for a row. The same row always has the same entries.
+	entries(ctx *sql.Context, r sql.Row, locator []byte) (entrySet, error)
+	// find evaluates ranges.
+	find(env *expr.Env, ranges []plan.Range) (selection, error)
+	// reaches reports whether a read of a selection would come to a row, which has its indexed columns.
+	reaches(ctx *sql.Context, s selection, r sql.Row, rowKey []byte) (bool, error)
+}
+
+// indexEntry is one key of a secondary index.
+type indexEntry struct {
+	index *index
+	kv.Write
+	exclusive bool // no other row may have this key
+}
+
+// entrySet is a row's entries in one index. It has room for one, so that an ordinary write allocates no list.
+type entrySet struct {
+	one  [1]indexEntry
+	many []indexEntry // in the order of their keys, which all differ
+}
+
+func (s *entrySet) list() []indexEntry {
+	if s.one[0].index != nil {
+		return s.one[:]
+	}
+	return s.many
+}
+
+// selection is the part of an index that some ranges stand for in one execution.
+type selection struct {
+	spans []indexSpan
+}
+
+func (ix *index) entriesOf(ctx *sql.Context, r sql.Row, rowKey []byte) (entrySet, error) {
+	return ix.kind.entries(ctx, r, rowKey[len(ix.table.primary.prefix):])
+}
+
+// ordered is the ordinary kind. A row has one entry, whose key sorts as its parts do.
+type ordered struct{ *index }
+
+func (k ordered) entries(ctx *sql.Context, r sql.Row, locator []byte) (s entrySet, err error) {
+	s.one[0], err = k.entry(ctx, r, locator)
+	return s, err
+}
+
+func (k ordered) find(env *expr.Env, ranges []plan.Range) (s selection, err error) {
+	s.spans, err = k.spansOf(env, ranges)
+	return s, err
+}
+
+func (k ordered) reaches(ctx *sql.Context, s selection, r sql.Row, rowKey []byte) (bool, error) {
+	entries, err := k.entriesOf(ctx, r, rowKey)
+	if err != nil {
+		return false, err
+	}
+	for _, e := range entries.list() {
+		if k.holds(s.spans, e.Key) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
