@@ -192,8 +192,8 @@ func checkGrant(grant *sqlparser.GrantPrivilege) error {
 	switch level := grant.PrivilegeLevel; {
 	case grant.As != nil:
 		return unsupported("GRANT ... AS")
-	case grant.WithGrantOption && grant.ObjectType == sqlparser.GrantObjectType_Procedure:
-		return unsupported("WITH GRANT OPTION on a procedure")
+	case grant.WithGrantOption && isRoutine(grant.ObjectType):
+		return unsupported("WITH GRANT OPTION on a procedure or a function")
 	case isPattern(level.Database):
 		return errPattern
 	case strings.Contains(level.Database, "/"):

@@ -39,17 +39,16 @@ func privilegesNamed(list string) (all []sql.PrivilegeType) {
 
 var errIllegalGrant = sqlerr.Code{Number: 1144, State: "42000"}.New("Illegal GRANT/REVOKE command; that privilege cannot be held at that level")
 
-// level is what a privilege is held on: everything, a database, or one of its tables or procedures.
+// level is what a privilege is held on: everything, a database, or one of its tables or routines.
 type level struct {
-	database, table, procedure string
+	database, table, routine string
+	isFunction               bool
 }
 
 func (a Actor) levelOf(named sqlparser.PrivilegeLevel, kind sqlparser.GrantObjectType) (level, error) {
 	l, whole := level{database: cmp.Or(named.Database, a.Database)}, named.TableRoutine == "*"
 	switch {
-	case kind == sqlparser.GrantObjectType_Function:
-		return l, unsupported("A privilege on a function")
-	case whole && kind == sqlparser.GrantObjectType_Procedure, !whole && named.Database == "*":
+	case whole && isRoutine(kind), !whole && named.Database == "*":
 		return l, errIllegalGrant
 	case named.Database == "*":
 		return level{}, nil
@@ -57,17 +56,21 @@ func (a Actor) levelOf(named sqlparser.PrivilegeLevel, kind sqlparser.GrantObjec
 		return l, sql.ErrNoDatabaseSelected.New()
 	case system.SameName(l.database, sql.InformationSchemaDatabaseName):
 		return l, a.deniedOn(level{database: l.database})
-	case kind == sqlparser.GrantObjectType_Procedure:
-		l.procedure = named.TableRoutine
+	case isRoutine(kind):
+		l.routine, l.isFunction = named.TableRoutine, kind == sqlparser.GrantObjectType_Function
 	case !whole:
 		l.table = named.TableRoutine
 	}
 	return l, nil
 }
 
+func isRoutine(kind sqlparser.GrantObjectType) bool {
+	return kind == sqlparser.GrantObjectType_Procedure || kind == sqlparser.GrantObjectType_Function
+}
+
 func (l level) possible() []sql.PrivilegeType {
 	switch {
-	case l.procedure != "":
+	case l.routine != "":
 		return onRoutine
 	case l.table != "":
 		return onTable
@@ -83,7 +86,7 @@ func (l level) isFeed(p sqlparser.Privilege) bool {
 	return p.Type == sqlparser.PrivilegeType_ReplicationSlave && l.isDatabase()
 }
 
-func (l level) isDatabase() bool { return l.database != "" && l.table == "" && l.procedure == "" }
+func (l level) isDatabase() bool { return l.database != "" && l.table == "" && l.routine == "" }
 
 func grantsFeed(ast sqlparser.Statement, on level) bool {
 	grant, ok := ast.(*sqlparser.GrantPrivilege)
@@ -93,8 +96,8 @@ func grantsFeed(ast sqlparser.Statement, on level) bool {
 // heldIn returns the privileges of a set that are at just this level, and those at the wider ones.
 func (l level) heldIn(set mysql_db.PrivilegeSet) (here, wider []sql.PrivilegeType) {
 	switch database := set.Database(l.database); {
-	case l.procedure != "":
-		return database.Routine(l.procedure, true).ToSlice(), append(set.ToSlice(), database.ToSlice()...)
+	case l.routine != "":
+		return database.Routine(l.routine, !l.isFunction).ToSlice(), append(set.ToSlice(), database.ToSlice()...)
 	case l.table != "":
 		return database.Table(l.table).ToSlice(), append(set.ToSlice(), database.ToSlice()...)
 	case l.database != "":
@@ -106,8 +109,8 @@ func (l level) heldIn(set mysql_db.PrivilegeSet) (here, wider []sql.PrivilegeTyp
 func (l level) add(set mysql_db.PrivilegeSet, privileges []sql.PrivilegeType) {
 	switch {
 	case len(privileges) == 0: // USAGE, which must not leave an empty entry
-	case l.procedure != "":
-		set.AddRoutine(l.database, l.procedure, true, privileges...)
+	case l.routine != "":
+		set.AddRoutine(l.database, l.routine, !l.isFunction, privileges...)
 	case l.table != "":
 		set.AddTable(l.database, l.table, privileges...)
 	case l.database != "":
@@ -119,8 +122,8 @@ func (l level) add(set mysql_db.PrivilegeSet, privileges []sql.PrivilegeType) {
 
 func (l level) remove(set mysql_db.PrivilegeSet, privileges []sql.PrivilegeType) {
 	switch {
-	case l.procedure != "":
-		set.RemoveRoutine(l.database, system.Fold(l.procedure), true, privileges...) // the library leaves an empty entry for any other spelling
+	case l.routine != "":
+		set.RemoveRoutine(l.database, system.Fold(l.routine), !l.isFunction, privileges...) // the library leaves an empty entry for any other spelling
 	case l.table != "":
 		set.RemoveTable(l.database, l.table, privileges...)
 	case l.database != "":
@@ -188,10 +191,10 @@ func (a Actor) deniedOn(l level) error {
 	switch {
 	case l == level{}:
 		return sqlerr.NeedsPrivilege.New("Access denied; you need these privileges, and GRANT OPTION, ON *.*")
-	case l.table == "" && l.procedure == "":
+	case l.table == "" && l.routine == "":
 		return sqlerr.DatabaseDenied.New("Access denied for user '%s' to database '%s'", a.User, l.database)
 	}
-	return sqlerr.TableDenied.New("GRANT command denied to user '%s' for '%s'", a.User, l.table+l.procedure)
+	return sqlerr.TableDenied.New("GRANT command denied to user '%s' for '%s'", a.User, l.table+l.routine)
 }
 
 func (e *edit) grant(ast *sqlparser.GrantPrivilege) error {

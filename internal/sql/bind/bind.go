@@ -30,6 +30,8 @@ import (
 type Catalog interface {
 	// Relation returns an error if there is no such table or view, or the account may not know of it.
 	Relation(ctx *sql.Context, name Name) (Relation, error)
+	// Function takes a function's name as the Table. It returns nil if there is none.
+	Function(ctx *sql.Context, name Name) (*Function, error)
 }
 
 // Name is a reference to a table or a view.
@@ -85,7 +87,9 @@ type Options struct {
 	Confined bool
 	// Describing says that only the columns are wanted, from a catalog that has only the present. The time after AS OF is then not evaluated.
 	Describing bool
-	Params     []*expr.Param
+	// AsOf, unless it is nil, is the time at which a query reads all its tables.
+	AsOf   any
+	Params []*expr.Param
 	// Variable returns the variable of a procedure or a trigger that a name stands for, or nil.
 	Variable func(qualifier, name string) *expr.Param
 	// Star, if it is not nil, is told what each * stands for, so that CREATE VIEW can write it out.
@@ -125,6 +129,9 @@ type binder struct {
 	repeated     int
 	starred      int   // the columns that * has stood for
 	unheldBytes  int64 // see charge
+
+	changes          bool // as it runs, the statement changes rows or the session
+	countsOnNoChange bool // a stored function was bound before that was known
 }
 
 func fail(err error) { sqlerr.Abort(err) }
@@ -144,7 +151,8 @@ func newBinder(ctx *sql.Context, catalog Catalog, options Options) (*binder, *sc
 	if b.build == nil {
 		b.build = &expr.Builder{Ctx: ctx}
 	}
-	names := &namespace{database: options.Database, confined: options.Confined}
+	names := &namespace{database: options.Database, confined: options.Confined, asOf: options.AsOf}
+	names.asOfFrom, b.out.Unshared = names, options.AsOf != nil
 	return b, &scope{namespace: names, block: &block{clause: inFieldList}}
 }
 
@@ -152,13 +160,15 @@ func newBinder(ctx *sql.Context, catalog Catalog, options Options) (*binder, *sc
 func Statement(ctx *sql.Context, catalog Catalog, ast sqlparser.Statement, options Options) (_ *plan.Statement, err error) {
 	defer sqlerr.Catch(&err)
 	const mostWidenings = 4 // each follows one more assignment from variable to variable
+	_, onlyReads := ast.(sqlparser.SelectStatement)
 	for widenings := 0; ; widenings++ {
 		b, top := newBinder(ctx, catalog, options)
+		b.changes = !onlyReads
 		b.statement(top, ast)
-		if widenings == mostWidenings || !b.build.WidenVariables() {
+		if widenings == mostWidenings || !b.build.WidenVariables() && !(b.changes && b.countsOnNoChange) {
 			return b.out, nil
 		}
-		options.Builder = b.build
+		options.Builder, onlyReads = b.build, !b.changes
 	}
 }
 

@@ -98,7 +98,7 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		if ast.Name.Lowered() == "current_user" && len(ast.Exprs) == 0 && s.definer != (plan.Definer{}) {
 			return must(b.build.AccountName(s.definer.User, s.definer.Host))
 		}
-		return b.groupFunction(s, ast)
+		return b.call(s, ast)
 	case *sqlparser.GroupConcatExpr:
 		return b.aggregate(s, "group_concat", ast.Exprs, ast.Distinct != "", ast)
 	case *sqlparser.Default:
@@ -154,8 +154,8 @@ func (b *binder) subquery(s *scope, ast *sqlparser.Subquery) relation {
 	return rel
 }
 
-// groupFunction binds the functions that see more than one row. For others it returns nil.
-func (b *binder) groupFunction(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
+// call binds stored functions, and those that see more than one row. For others it returns nil.
+func (b *binder) call(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
 	name := strings.ToLower(ast.Name.String())
 	_, needsWindow := windowFunctions[name]
 	switch {
@@ -173,7 +173,7 @@ func (b *binder) groupFunction(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
 	case expr.IsAggregate(name):
 		return b.aggregate(s, name, ast.Exprs, ast.Distinct, nil)
 	}
-	return nil
+	return b.storedCall(s, ast)
 }
 
 func (b *binder) arguments(s *scope, list sqlparser.SelectExprs) []expr.Expr {
@@ -239,7 +239,7 @@ func (b *binder) assignVariable(s *scope, ast parse.Assign) expr.Expr {
 	if s.storedWithTable {
 		refuse("A variable is not supported in a default, a generated column or a check")
 	}
-	b.out.Unshared = true
+	b.out.Unshared, b.changes = true, true
 	return must(b.build.AssignVariable(ast.Name, b.scalar(s, ast.Expr)))
 }
 

@@ -230,9 +230,7 @@ func argumentsOf(list sqlparser.SelectExprs) []sqlparser.Expr {
 
 func (t translator) call(e *sqlparser.FuncExpr) (expr.Expr, error) {
 	name, args := e.Name.Lowered(), argumentsOf(e.Exprs)
-	if !e.Qualifier.IsEmpty() {
-		name = e.Qualifier.String() + "." + name // a stored function, of which there are none
-	} else if e.Distinct {
+	if e.Distinct {
 		return nil, sqlerr.Syntax.New("DISTINCT is allowed only in an aggregate function")
 	}
 	if back, shifts := map[string]bool{"date_add": false, "adddate": false, "date_sub": true, "subdate": true}[name]; shifts && len(args) == 2 {

@@ -19,8 +19,9 @@ import (
 //	"cm"                    where the database is moving in from, and which importer may write
 //	"cn" name               an Entry: the table or view of this name
 //	"cp" name               a stored procedure
-//	"cr"                    rewritten when a view, trigger or procedure changes
+//	"cr"                    rewritten when a view, trigger, procedure or function changes
 //	"ct"                    all triggers
+//	"cu" name               a stored function
 //	"cv"                    rewritten when an Entry changes
 //	"d"  ID key             a row, an entry of an index, or under a Job's own ID its progress
 //	"mn", "mp"              that importer's note, and its position in the source's log
@@ -41,6 +42,7 @@ var (
 	Jobs       = kv.Prefix([]byte("cj"))
 	Entries    = kv.Prefix([]byte("cn"))
 	Procedures = kv.Prefix([]byte("cp"))
+	Functions  = kv.Prefix([]byte("cu"))
 	Data       = kv.Prefix([]byte("d"))
 	Marks      = kv.Prefix([]byte("s"))
 )
@@ -98,6 +100,9 @@ func EntryKey(name string) []byte { return named("cn", name) }
 
 // ProcedureKey holds the procedure with this name.
 func ProcedureKey(name string) []byte { return named("cp", name) }
+
+// FunctionKey holds the function with this name.
+func FunctionKey(name string) []byte { return named("cu", name) }
 
 // ForeignKeyNameKey exists if a foreign key has this name.
 func ForeignKeyNameKey(name string) []byte { return named("cf", name) }

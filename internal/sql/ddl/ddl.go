@@ -1,4 +1,4 @@
-// Package ddl runs the statements that define databases, tables, views, triggers and procedures.
+// Package ddl runs the statements that define databases, tables, views, triggers, procedures and functions.
 //
 // A statement becomes an edit of catalog descriptions, which is checked as a whole by MySQL's rules
 // and then handed to storage. CREATE TABLE is an ALTER TABLE of a table with nothing in it.
@@ -111,6 +111,8 @@ func (r *runner) run() (result types.OkResult) {
 		r.applyImport(ast)
 	case *parse.RenameTables:
 		r.renameTables(ast)
+	case *parse.AlterRoutine:
+		r.alterRoutine(ast)
 	case *parse.Drop:
 		return r.drop(ast)
 	case *sqlparser.DDL:

@@ -74,7 +74,7 @@ func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr
 		call, isCall := node.(sqlparser.FuncExpr)
 		column, isColumn := node.(sqlparser.ColName)
 		_, isSubquery := node.(sqlparser.Subquery)
-		if isSubquery || isCall && slices.Contains(sessionFunctions, call.Name.Lowered()) || isColumn && isVariable(column) {
+		if isSubquery || isCall && (slices.Contains(sessionFunctions, call.Name.Lowered()) || bind.IsStoredCall(e.ctx, &call)) || isColumn && isVariable(column) {
 			u.fail(u.disallowed, owner, "contains a subquery, a variable or a disallowed function")
 		}
 		if isCall && new(expr.Builder).TraitsOf(call.Name.Lowered(), len(call.Exprs))&expr.ActsAsSession != 0 { // it is spatial, and root may come to run it

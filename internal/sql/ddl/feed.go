@@ -29,7 +29,7 @@ func (r *runner) announceTable(named string) {
 func (r *runner) nameDefiner(definer catalog.Account) {
 	place := r.st.Header().Definer
 	if place.End == 0 {
-		next := r.st.Tokens[slices.IndexFunc(r.st.Tokens, func(t parse.Token) bool { return t.Is("sql", "view", "trigger", "procedure") })]
+		next := r.st.Tokens[slices.IndexFunc(r.st.Tokens, func(t parse.Token) bool { return t.Is("sql", "view", "trigger", "procedure", "function") })]
 		place = parse.Extent{Start: next.Start, End: next.Start}
 	}
 	r.feedText = parse.Edits{place: "DEFINER=" + quoteName(definer.User) + "@" + quoteName(definer.Host) + " "}.Apply(r.st.Text)

@@ -12,7 +12,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -36,7 +35,7 @@ func (r *runner) createStoredCode(ast *sqlparser.DDL) {
 	case ast.TriggerSpec != nil:
 		r.createTrigger(ast)
 	case ast.ProcedureSpec != nil:
-		r.createProcedure(ast.ProcedureSpec)
+		r.createRoutine(ast.ProcedureSpec)
 	default:
 		refuse("This statement is not supported: %.80s", r.st.Text)
 	}
@@ -95,6 +94,7 @@ func (c *storedCode) authorizeMaker(needed []plan.Privilege) {
 
 // routine returns what is to be stored, and its tree.
 func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
+	c.checkSyntax()
 	mode := sql.LoadSqlMode(c.ctx)
 	edited := must(parse.ParseOne(c.edits.Apply(checkText(c.st.Text)), mode.ParserOptions()))
 	final := must(parse.ParseOne(must(edited.Unqualified(c.db.Name())), mode.ParserOptions()))
@@ -216,57 +216,4 @@ func (r *runner) renameView(d *storage.Database, view catalog.View, to string) {
 	view.Name, view.Create = to, parse.Edits{st.Header().Name: quoteName(to)}.Apply(st.Text)
 	must(parse.ParseOne(view.Create, options))
 	check(d.SetView(r.ctx, to, &view))
-}
-
-func (r *runner) createProcedure(spec *sqlparser.ProcedureSpec) {
-	database := r.qualify(name{Database: spec.ProcName.Qualifier.String()}, sql.PrivilegeType_CreateRoutine)
-	c, named := r.newStoredCode(database), spec.ProcName.Name.String()
-	checkName(errRoutineName, parse.ProcedureObject, named)
-	if must(c.db.Procedure(r.ctx, named)) != nil {
-		r.failUnless(c.ifNotExists, errProcedureExists.New("PROCEDURE %s already exists", named))
-		return
-	}
-	check(procedure.WalkProcedure(r.ctx, spec, c.db.GetCollation(r.ctx), procedureChecker{}))
-	if !slices.ContainsFunc(spec.Characteristics, saysSecurity) { // stored text that says nothing means INVOKER, as it did in release 0.2.0
-		c.edits[r.st.Header().AfterParameters()] += " SQL SECURITY DEFINER "
-	}
-	stored, _ := c.routine(named)
-	check(c.db.SetProcedure(r.ctx, named, &stored))
-}
-
-func saysSecurity(c sqlparser.Characteristic) bool {
-	return c.Type == sqlparser.CharacteristicValue_SqlSecurityDefiner || c.Type == sqlparser.CharacteristicValue_SqlSecurityInvoker
-}
-
-// procedureChecker binds nothing, since each statement of a procedure is checked when it runs.
-type procedureChecker struct{}
-
-func (procedureChecker) Assignment(*sqlparser.SetVarExpr) error { return nil }
-
-func (procedureChecker) Statement(ast sqlparser.Statement, _ procedure.Variables) error {
-	switch ast := ast.(type) {
-	case *sqlparser.Use, *sqlparser.LockTables, *sqlparser.UnlockTables, *sqlparser.Load:
-		return ErrNotInProcedure
-	case *parse.Nested:
-		drop, _ := ast.Inner.AST.(*parse.Drop)
-		if _, defines := ast.Inner.AST.(*parse.DefineDatabase); defines || drop != nil && drop.Object == parse.DatabaseObject {
-			return ErrDatabaseInRoutine
-		}
-	}
-	return nil
-}
-
-// ErrNotInProcedure is for what acts on the caller's connection. LOAD DATA would ask the caller for one of its files.
-var ErrNotInProcedure = errNotInRoutine.New("USE, LOCK, UNLOCK and LOAD DATA are not allowed in stored procedures")
-
-// ErrDatabaseInRoutine keeps a tenant's procedure from making or dropping databases with the privileges of its caller.
-var ErrDatabaseInRoutine = sqlerr.Unsupported.New("A procedure cannot create, alter or drop a database")
-
-func (r *runner) dropProcedure(n name, ifExists bool) {
-	n = r.qualify(n, sql.PrivilegeType_AlterRoutine)
-	if d := r.open(n); must(d.Procedure(r.ctx, n.Name)) != nil {
-		check(d.SetProcedure(r.ctx, n.Name, nil))
-	} else {
-		r.failUnless(ifExists, errNoProcedure.New("PROCEDURE %s.%s does not exist", n.Database, n.Name))
-	}
 }

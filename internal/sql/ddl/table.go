@@ -208,8 +208,8 @@ func (r *runner) drop(ast *parse.Drop) (result types.OkResult) {
 		return r.dropDatabase(ast.Names[0], ast.IfExists)
 	case parse.TriggerObject:
 		r.dropTrigger(ast.Names[0], ast.IfExists)
-	case parse.ProcedureObject:
-		r.dropProcedure(ast.Names[0], ast.IfExists)
+	case parse.ProcedureObject, parse.FunctionObject:
+		r.dropRoutine(ast.Object, ast.Names[0], ast.IfExists)
 	default:
 		r.dropTables(ast)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -118,6 +119,8 @@ func (c *triggerChecker) Statement(ast sqlparser.Statement, in procedure.Variabl
 			return errResultInTrigger.New("Not allowed to return a result set from a trigger")
 		}
 		c.bind(ast, in)
+	case *parse.Do:
+		c.bind(ast.Query, in)
 	case *sqlparser.Insert:
 		c.bind(ast, in, sql.PrivilegeType_Insert, sql.PrivilegeType_Update, sql.PrivilegeType_Delete)
 	case *sqlparser.Update:
@@ -125,14 +128,14 @@ func (c *triggerChecker) Statement(ast sqlparser.Statement, in procedure.Variabl
 	case *sqlparser.Delete:
 		c.bind(ast, in, sql.PrivilegeType_Delete)
 	case *parse.Nested, *sqlparser.DDL, *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback:
-		return errCommitInTrigger.New("Explicit or implicit commit is not allowed in stored function or trigger.")
+		return ErrEnclosedCommit
 	default:
 		return sqlerr.Unsupported.New("This statement is not supported in a trigger: %.80s", sqlparser.String(ast))
 	}
 	return nil
 }
 
-// bind learns a statement's privileges. As in MySQL, its tables need not exist yet: a dump has each trigger
+// bind learns a statement's privileges. As in MySQL, its tables and functions need not exist yet: a dump has each trigger
 // right after its own table. The maker must then hold, on the whole database, all that such a statement could need.
 func (c *triggerChecker) bind(ast sqlparser.Statement, in procedure.Variables, atMost ...sql.PrivilegeType) {
 	rows := &rowChecker{triggerChecker: c, in: in}
@@ -142,7 +145,10 @@ func (c *triggerChecker) bind(ast sqlparser.Statement, in procedure.Variables, a
 		c.needed = append(c.needed, bound.Privileges...)
 	case rows.wrong != nil:
 		fail(rows.wrong)
-	case errNoTable.Is(err) || errUnknownColumn.Is(err), !sqlerr.EndsTransaction(err) && c.usesStandIn(ast):
+	case errNoTable.Is(err) || errUnknownColumn.Is(err) || errNoProcedure.Is(err), !sqlerr.EndsTransaction(err) && c.usesStandIn(ast):
+		if bind.HasStoredCall(c.ctx, ast) {
+			c.need("", sql.PrivilegeType_Execute)
+		}
 		c.need("", append(atMost, sql.PrivilegeType_Select)...)
 	default:
 		fail(err)

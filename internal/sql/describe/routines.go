@@ -2,11 +2,13 @@ package describe
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/bind"
@@ -60,10 +62,11 @@ func (r *routine) keepCollation() error {
 	return err
 }
 
-// routine is a trigger or a procedure that is being described. It keeps no tree of its body, since a listing has many.
+// routine is a trigger, a procedure or a function that is being described. It keeps no tree of its body, since a listing has many.
 type routine struct {
 	catalog.Routine
 	in       *database
+	of       parse.Object
 	settings row
 
 	trigger   *sqlparser.TriggerSpec
@@ -72,59 +75,66 @@ type routine struct {
 	parts     parse.Parts
 }
 
-// routines returns the triggers or the procedures that the account may know of. It passes over
-// one that does not parse with a warning, unless that is the procedure whose name is wanted.
-func (d *database) routines(triggers bool, wanted string) (all []*routine, err error) {
-	if d.stored == nil {
-		return nil, nil
-	}
-	var stored []catalog.Routine
-	if triggers {
-		var inOrder []*storage.Trigger
-		inOrder, err = d.stored.Triggers(d.ctx)
-		for _, t := range inOrder {
-			if t.Unparsable == nil {
-				stored = append(stored, t.Routine)
-			} else if d.has(d.name, t.Table, sql.PrivilegeType_Trigger) {
-				d.warn(t.Unparsable)
-			}
-		}
-	} else {
-		stored, err = d.stored.Procedures(d.ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	for _, s := range stored {
-		settings, err := d.settings(s.Collations)
+// routines returns the triggers, procedures or functions that the account may know of. It passes
+// over one that does not parse with a warning, unless that is the routine whose name is wanted.
+func (d *database) routines(wanted string, kinds ...parse.Object) (all []*routine, _ error) {
+	for _, of := range kinds {
+		stored, err := d.storedRoutines(of)
 		if err != nil {
 			return nil, err
 		}
-		r := &routine{Routine: s, in: d, settings: settings}
-		st, err := d.session.ParseStored(s.Create, s.SQLMode)
-		if err != nil && (triggers || !d.blamesText(err)) {
-			return nil, err
-		} else if err != nil && r.isKnown() && strings.EqualFold(s.Name, wanted) {
-			return nil, storage.UnparsableProcedure(s.Name, err)
-		} else if err != nil {
-			if r.isKnown() {
-				d.warn(storage.UnparsableProcedure(s.Name, err))
+		for _, s := range stored {
+			r := &routine{Routine: s, in: d, of: of}
+			if r.settings, err = d.settings(s.Collations); err != nil {
+				return nil, err
 			}
-			continue
-		}
-		ddl := st.AST.(*sqlparser.DDL)
-		r.table, r.parts = ddl.Table.Name.String(), st.Parts()
-		if spec := ddl.TriggerSpec; spec != nil {
-			r.trigger = &sqlparser.TriggerSpec{Time: spec.Time, Event: spec.Event}
-		} else if spec := ddl.ProcedureSpec; spec != nil {
-			r.procedure = &sqlparser.ProcedureSpec{Params: spec.Params, Characteristics: spec.Characteristics}
-		}
-		d.session.ReleaseStored()
-		if triggers && d.has(d.name, r.table, sql.PrivilegeType_Trigger) || !triggers && r.isKnown() {
-			all = append(all, r)
+			switch err := r.parse(); {
+			case err != nil && (of == parse.TriggerObject || !d.blamesText(err)):
+				return nil, err
+			case !r.isKnown():
+			case err == nil:
+				all = append(all, r)
+			case strings.EqualFold(s.Name, wanted):
+				return nil, storage.UnparsableRoutine(of, s.Name, err)
+			default:
+				d.warn(storage.UnparsableRoutine(of, s.Name, err))
+			}
 		}
 	}
 	return all, nil
+}
+
+func (d *database) storedRoutines(of parse.Object) (stored []catalog.Routine, _ error) {
+	if d.stored == nil {
+		return nil, nil
+	} else if of != parse.TriggerObject {
+		return d.stored.Routines(d.ctx, of)
+	}
+	inOrder, err := d.stored.Triggers(d.ctx)
+	for _, t := range inOrder {
+		if t.Unparsable == nil {
+			stored = append(stored, t.Routine)
+		} else if d.has(d.name, t.Table, sql.PrivilegeType_Trigger) {
+			d.warn(t.Unparsable)
+		}
+	}
+	return stored, err
+}
+
+func (r *routine) parse() error {
+	defer r.in.session.ReleaseStored()
+	st, err := r.in.session.ParseStored(r.Create, r.SQLMode)
+	if err != nil {
+		return err
+	}
+	ddl := st.AST.(*sqlparser.DDL)
+	r.table, r.parts = ddl.Table.Name.String(), st.Parts()
+	if spec := ddl.TriggerSpec; spec != nil {
+		r.trigger = &sqlparser.TriggerSpec{Time: spec.Time, Event: spec.Event}
+	} else if spec := ddl.ProcedureSpec; spec != nil {
+		r.procedure = &sqlparser.ProcedureSpec{Params: spec.Params, Characteristics: spec.Characteristics}
+	}
+	return nil
 }
 
 func (d *database) warn(err error) {
@@ -132,11 +142,16 @@ func (d *database) warn(err error) {
 	d.ctx.Warn(told.Num, "%s", told.Message)
 }
 
-// isKnown reports whether the account may know of a procedure.
-func (r *routine) isKnown() bool { return r.showsBody() || r.allows(routinePrivileges...) }
+// isKnown reports whether the account may know of it.
+func (r *routine) isKnown() bool {
+	if r.of == parse.TriggerObject {
+		return r.in.has(r.in.name, r.table, sql.PrivilegeType_Trigger)
+	}
+	return r.showsBody() || r.allows(routinePrivileges...)
+}
 
 func (r *routine) allows(anyOf ...sql.PrivilegeType) bool {
-	own := r.in.privileges.Database(r.in.name).Routine(r.Name, true)
+	own := r.in.privileges.Database(r.in.name).Routine(r.Name, r.of == parse.ProcedureObject)
 	return r.in.has(r.in.name, "", anyOf...) || slices.ContainsFunc(anyOf, func(p sql.PrivilegeType) bool { return own.Has(p) })
 }
 
@@ -174,7 +189,7 @@ var triggers = &listing{
 		ACTION_ORDER:int ACTION_CONDITION ACTION_STATEMENT:text ACTION_ORIENTATION ACTION_TIMING ACTION_REFERENCE_OLD_TABLE ACTION_REFERENCE_NEW_TABLE
 		ACTION_REFERENCE_OLD_ROW ACTION_REFERENCE_NEW_ROW CREATED:time.2 SQL_MODE:text DEFINER CHARACTER_SET_CLIENT COLLATION_CONNECTION DATABASE_COLLATION`),
 	ofDatabase: func(d *database) (rows []row, _ error) {
-		all, err := d.routines(true, "")
+		all, err := d.routines("", parse.TriggerObject)
 		slices.SortStableFunc(all, func(a, b *routine) int { return strings.Compare(a.occasion(), b.occasion()) })
 		order := map[string]int{}
 		for _, r := range all {
@@ -193,40 +208,57 @@ func (r *routine) occasion() string {
 	return strings.ToLower(r.table) + "\x00" + rank[strings.ToLower(r.trigger.Event)] + rank[strings.ToLower(r.trigger.Time)]
 }
 
-// characteristics is what a procedure says of itself.
-type characteristics struct {
-	access, comment string
-	deterministic   bool
-	security        string // INVOKER or DEFINER. Stored text that says neither is from an earlier release, and means INVOKER.
-}
-
-const containsSQL = "CONTAINS SQL"
-
-func (r *routine) characteristics() characteristics {
-	c := characteristics{access: containsSQL, security: "INVOKER"}
-	for _, said := range r.procedure.Characteristics {
-		switch said.Type {
-		case sqlparser.CharacteristicValue_Comment:
-			c.comment = said.Comment
-		case sqlparser.CharacteristicValue_Deterministic, sqlparser.CharacteristicValue_NotDeterministic:
-			c.deterministic = said.Type == sqlparser.CharacteristicValue_Deterministic
-		case sqlparser.CharacteristicValue_SqlSecurityInvoker, sqlparser.CharacteristicValue_SqlSecurityDefiner:
-			c.security = strings.TrimPrefix(strings.ToUpper(string(said.Type)), "SQL SECURITY ")
-		case sqlparser.CharacteristicValue_LanguageSql:
-		default:
-			c.access = strings.ToUpper(string(said.Type))
-		}
-	}
+// characteristics has the Security that is meant, even if the stored text says nothing.
+func (r *routine) characteristics() parse.Characteristics {
+	c := parse.CharacteristicsOf(r.procedure.Characteristics)
+	c.Security = cmp.Or(c.Security, "INVOKER")
 	return c
 }
 
-func (r *routine) createProcedure() string {
+func (r *routine) kind() string { return strings.ToUpper(string(r.of)) }
+
+// declared returns a parameter or a result as if it were a column.
+func (r *routine) declared(as sqlparser.ColumnType) (column, error) {
+	collation, _ := catalog.ParseCollation(r.settings[2].(string))
+	t, err := bind.DeclaredType(as, collation)
+	if err != nil {
+		return column{}, err
+	}
+	padding, bounds := bind.DeclaredNumber(as, t)
+	c := column{t: t, Column: catalog.Column{Zerofill: padding.Width > 0}}
+	if types.IsInteger(t) {
+		c.Width = padding.Width
+	} else {
+		c.Extra = "[" + choose(bounds.Digits > 0, fmt.Sprintf("(%d,%d)", bounds.Digits, bounds.Places), "") + choose(bounds.Unsigned, " unsigned", "") + "]"
+	}
+	return c, nil
+}
+
+// returns gives a function's RETURNS clause. It names the character set, so it means the same in any database.
+func (r *routine) returns() (string, error) {
+	_, result := parse.Signature(r.procedure)
+	if result == nil {
+		return "", nil
+	}
+	c, err := r.declared(*result)
+	if err != nil {
+		return "", err
+	}
+	text := " RETURNS " + c.declaration()
+	if c.isText() {
+		charset := c.collation().CharacterSet()
+		text += " CHARSET " + charset.Name() + choose(c.collation() != charset.DefaultCollation(), " COLLATE "+c.collation().Name(), "")
+	}
+	return text, nil
+}
+
+func (r *routine) create() (string, error) {
 	c := r.characteristics()
-	return words("CREATE", definerClause(r.Definer), "PROCEDURE", quoteName(r.Name)+"("+r.parts.Parameters+")\n") +
-		choose(c.access != containsSQL, "    "+c.access+"\n", "") +
-		choose(c.deterministic, "    DETERMINISTIC\n", "") +
-		choose(c.security == "INVOKER", "    SQL SECURITY INVOKER\n", "") +
-		choose(c.comment != "", "    COMMENT "+quoteString(c.comment)+"\n", "") + r.parts.Body
+	if c.AsDefiner() {
+		c.Security = ""
+	}
+	returns, err := r.returns()
+	return words("CREATE", definerClause(r.Definer), r.kind(), quoteName(r.Name)+"("+r.parts.Parameters+")"+returns+"\n") + c.Text() + r.parts.Body, err
 }
 
 const typeColumns = `DATA_TYPE CHARACTER_MAXIMUM_LENGTH:int CHARACTER_OCTET_LENGTH:int NUMERIC_PRECISION:int NUMERIC_SCALE:int
@@ -237,13 +269,20 @@ var procedures = &listing{
 		EXTERNAL_NAME EXTERNAL_LANGUAGE PARAMETER_STYLE IS_DETERMINISTIC SQL_DATA_ACCESS SQL_PATH SECURITY_TYPE CREATED:time LAST_ALTERED:time
 		SQL_MODE:text ROUTINE_COMMENT:text DEFINER CHARACTER_SET_CLIENT COLLATION_CONNECTION DATABASE_COLLATION`),
 	ofDatabase: func(d *database) (rows []row, _ error) {
-		all, err := d.routines(false, "")
+		all, err := d.routines("", parse.FunctionObject, parse.ProcedureObject)
 		for _, r := range all {
-			c := r.characteristics()
-			rows = append(rows, slices.Concat(row{r.Name, theCatalog, d.name, r.Name, "PROCEDURE", ""}, make(row, 8), row{"SQL", when(r.showsBody(), r.parts.Body),
-				nil, "SQL", "SQL", yesOrNo(c.deterministic), c.access, nil, c.security,
+			c, returned := r.characteristics(), append(row{""}, make(row, 8)...)
+			if _, result := parse.Signature(r.procedure); result != nil {
+				declared, err := r.declared(*result)
+				if err != nil {
+					return nil, err
+				}
+				returned = declared.typeValues()
+			}
+			rows = append(rows, slices.Concat(row{r.Name, theCatalog, d.name, r.Name, r.kind()}, returned, row{"SQL", when(r.showsBody(), r.parts.Body),
+				nil, "SQL", "SQL", yesOrNo(c.Deterministic), cmp.Or(c.Access, "CONTAINS SQL"), nil, c.Security,
 				r.in.shownTime(r.Created, time.Second), r.in.shownTime(cmp.Or(r.Modified, r.Created), time.Second),
-				r.SQLMode, c.comment, listedDefiner(r.Definer), r.settings[0], r.settings[1], r.settings[2]}))
+				r.SQLMode, c.Comment, listedDefiner(r.Definer), r.settings[0], r.settings[1], r.settings[2]}))
 		}
 		return rows, err
 	},
@@ -252,16 +291,19 @@ var procedures = &listing{
 var parameters = &listing{
 	columns: columns(`SPECIFIC_CATALOG SPECIFIC_SCHEMA SPECIFIC_NAME ORDINAL_POSITION:int PARAMETER_MODE PARAMETER_NAME ` + typeColumns + `ROUTINE_TYPE`),
 	ofDatabase: func(d *database) (rows []row, _ error) {
-		all, err := d.routines(false, "")
+		all, err := d.routines("", parse.FunctionObject, parse.ProcedureObject)
 		for _, r := range all {
-			collation, _ := catalog.ParseCollation(r.settings[2].(string))
+			first := len(rows)
 			for i, p := range r.procedure.Params {
-				t, err := bind.DeclaredType(p.Type, collation)
+				declared, err := r.declared(p.Type)
 				if err != nil {
 					return nil, err
 				}
-				rows = append(rows, slices.Concat(row{theCatalog, d.name, r.Name, i + 1, strings.ToUpper(string(p.Direction)), p.Name},
-					column{t: t}.typeValues(), row{"PROCEDURE"}))
+				at, place := len(rows), row{i + 1, strings.ToUpper(string(p.Direction)), p.Name}
+				if p.Direction == parse.Returns {
+					at, place = first, row{0, nil, nil}
+				}
+				rows = slices.Insert(rows, at, slices.Concat(row{theCatalog, d.name, r.Name}, place, declared.typeValues(), row{r.kind()}))
 			}
 		}
 		return rows, err

@@ -60,7 +60,7 @@ func (s *showBuilder) fill() (err error) {
 	switch s.Subject {
 	case "columns", "index", "create table", "create view":
 		return s.aboutObject()
-	case "tables", "table status", "open tables", "triggers", "events", "create database", "create trigger", "create procedure":
+	case "tables", "table status", "open tables", "triggers", "events", "create database", "create trigger", "create procedure", "create function":
 		return s.aboutDatabase()
 	case "databases":
 		err = s.project(nil, schemata, nil, "Database=SCHEMA_NAME")
@@ -102,8 +102,6 @@ func (s *showBuilder) fill() (err error) {
 		s.columns[0].Name = "CREATE USER for " + user.User + "@" + user.Host
 	case "privileges":
 		s.set("Privilege Context Comment", knownPrivileges()...)
-	case "create function":
-		return errNoRoutine.New("FUNCTION %s does not exist", s.Name)
 	case "create event":
 		return errNoEvent.New("Unknown event '%s'", s.Name)
 	case "binary logs", "master status":
@@ -164,13 +162,12 @@ func (s *showBuilder) routineStatus() error {
 	const list = `Db=ROUTINE_SCHEMA Name=ROUTINE_NAME Type=ROUTINE_TYPE Definer Modified=LAST_ALTERED Created Security_type
 		Comment=ROUTINE_COMMENT character_set_client collation_connection Database+Collation=DATABASE_COLLATION`
 	s.liked = 1
-	if s.Subject == "function status" {
-		return s.project(&database{reader: s.reader}, procedures, nil, list) // which has none
-	}
 	if where := s.Query.Where; where != nil { // dump tools ask for each database in turn
 		s.asked.databases = equatedTo(where.Expr, "Db")
 	}
-	return s.project(nil, procedures, nil, list)
+	err := s.project(nil, procedures, nil, list)
+	s.rows = slices.DeleteFunc(s.rows, func(r row) bool { return !strings.EqualFold(r[2].(string)+" status", s.Subject) })
+	return err
 }
 
 // equatedTo returns the one name that a condition lets a column have, or nil.
@@ -237,7 +234,7 @@ func (s *showBuilder) aboutDatabase() error {
 		s.set("Database Create+Database:text", row{d.name, words("CREATE DATABASE", choose(s.IfNotExists, "/*!32312 IF NOT EXISTS*/", ""), quoteName(d.name),
 			"/*!40100 DEFAULT CHARACTER SET", collation.CharacterSet().Name(), choose(needsNaming(collation), "COLLATE "+collation.Name(), ""), "*/")})
 		return err
-	case "create trigger", "create procedure":
+	case "create trigger", "create procedure", "create function":
 		return s.createRoutine(d)
 	}
 	s.set(alwaysEmpty[s.Subject])
@@ -276,8 +273,9 @@ func literalPrefix(pattern string) string {
 
 func (s *showBuilder) createRoutine(d *database) error {
 	const settings = " character_set_client collation_connection Database+Collation"
-	isTrigger := s.Subject == "create trigger"
-	all, err := d.routines(isTrigger, s.Name)
+	kind := strings.TrimPrefix(s.Subject, "create ")
+	isTrigger := kind == "trigger"
+	all, err := d.routines(s.Name, parse.Object(kind))
 	i := slices.IndexFunc(all, func(r *routine) bool { return strings.EqualFold(r.Name, s.Name) })
 	switch {
 	case err != nil:
@@ -285,19 +283,21 @@ func (s *showBuilder) createRoutine(d *database) error {
 	case i < 0 && isTrigger:
 		return errNoTrigger.New("Trigger does not exist")
 	case i < 0:
-		return errNoRoutine.New("PROCEDURE %s does not exist", s.Name)
+		return errNoRoutine.New("%s %s does not exist", strings.ToUpper(kind), s.Name)
 	}
 	if err := all[i].keepCollation(); err != nil {
 		return err
 	}
-	if r := all[i]; isTrigger {
+	r := all[i]
+	if isTrigger {
 		s.set("Trigger sql_mode:text SQL+Original+Statement:text"+settings+" Created:time.2",
 			row{r.Name, r.SQLMode, r.createTrigger(), r.settings[0], r.settings[1], r.dumpedCollation(), r.in.shownTime(r.Created, 10*time.Millisecond)})
-	} else {
-		s.set("Procedure sql_mode:text Create+Procedure:text"+settings,
-			row{r.Name, r.SQLMode, when(r.showsBody(), r.createProcedure()), r.settings[0], r.settings[1], r.dumpedCollation()})
+		return nil
 	}
-	return nil
+	title := strings.ToUpper(kind[:1]) + kind[1:]
+	text, err := r.create()
+	s.set(title+" sql_mode:text Create+"+title+":text"+settings, row{r.Name, r.SQLMode, when(r.showsBody(), text), r.settings[0], r.settings[1], r.dumpedCollation()})
+	return err
 }
 
 // object returns the table or view that the statement names. A lack of privileges is its first error, so that it reveals nothing.

@@ -64,6 +64,19 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 	return bind.Relation{View: bind.ViewOf(spec, found.View.Collations)}, nil
 }
 
+func (c *viewCatalog) Function(ctx *sql.Context, name bind.Name) (*bind.Function, error) {
+	var st *parse.Statement
+	stored, err := c.stored.Routine(ctx, parse.FunctionObject, name.Table)
+	if stored != nil {
+		st, err = c.session.ParseStored(stored.Create, stored.SQLMode)
+	}
+	c.failure = cmp.Or(c.failure, err)
+	if st == nil {
+		return nil, err
+	}
+	return &bind.Function{Routine: stored, Spec: st.AST.(*sqlparser.DDL).ProcedureSpec}, nil
+}
+
 // blamesText reports whether ParseStored failed because of what is stored, and not for lack of memory or time.
 func (d *database) blamesText(err error) bool {
 	return !errors.Is(err, workmem.ErrExhausted) && d.ctx.Err() == nil

@@ -26,6 +26,8 @@ type call struct {
 	format    string // how it is printed, if not as name(args)
 	written   bool   // it is a CAST in the statement, and not a coercion
 
+	declared *Padding // nil unless it calls a Routine
+
 	keptFromNarrowing bool // its collation is the first argument's, since the common one wouldNarrow that
 }
 

@@ -62,6 +62,7 @@ const (
 	InPast            // its transaction reads every database as of State.Moment
 	hasMoment         // that follows the schemas
 	Withheld          // a reply to a Request that was Held has yet to be confirmed
+	MustWrite         // the statement was not run, and is to be sent again as parse.Statement.AsWrite makes it
 )
 
 // Has reports whether flag is set.

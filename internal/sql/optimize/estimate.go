@@ -159,7 +159,7 @@ func (t *tableFacts) rowsIn(index *plan.Index, ranges []plan.Range) float64 {
 	scale := keysIn(ranges...) / keysIn(some...)
 
 	values := (&plan.Scan{Paths: []plan.Path{{Ranges: some}}}).Exprs()
-	if !every(values, func(e *expr.Expr) bool { return isConstant(*e) }) {
+	if !every(values, func(e *expr.Expr) bool { return isConstant(*e) && !expr.Contains(*e, expr.IsRoutine) }) {
 		var rows float64
 		for _, r := range some {
 			rows += keysIn(r) * max(t.rowsPerKey(index, len(r.Equal))*boundsSelectivity(r), 1)

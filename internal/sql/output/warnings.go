@@ -18,7 +18,9 @@ const maxWarningBytes = 512
 // Warnings keeps a session's list of warnings within its bounds.
 type Warnings struct {
 	Session *sql.BaseSession
-	tally   *sql.Warning // the entry that counts the warnings for which the list has no room
+	// LastError is that of the last statement to fail. The list has no SQLSTATE.
+	LastError sqlerr.Code
+	tally     *sql.Warning // the entry that counts the warnings for which the list has no room
 }
 
 // Add adds a note, a warning or an error. A full list still has room for the error that ends the statement.
@@ -55,6 +57,7 @@ func (l *Warnings) Add(w *sql.Warning) {
 // AddError keeps a statement's error for SHOW WARNINGS, unless the node that the statement was forwarded to has.
 func (l *Warnings) AddError(err error) {
 	told := sqlerr.Translate(err)
+	l.LastError = sqlerr.Code{Number: told.Num, State: told.State}
 	if earlier := l.Session.Warnings(); len(earlier) == 0 || earlier[0].Level != "Error" || earlier[0].Code != told.Num {
 		l.Add(&sql.Warning{Level: "Error", Code: told.Num, Message: told.Message})
 	}
@@ -80,6 +83,20 @@ func (l *Warnings) Restore(w SavedWarnings) {
 	}
 	if !w.counted {
 		s.ClearWarningCount()
+	}
+}
+
+// SetAside empties the list. Its result puts the list back, and then, unless they are unwanted, those that have come since.
+func (l *Warnings) SetAside(unwanted bool) (restore func()) {
+	saved, tally := l.Save(), l.tally
+	l.Session.ClearWarnings()
+	return func() {
+		since := l.Session.Warnings()
+		l.Restore(saved)
+		l.tally = tally
+		for i := len(since) - 1; i >= 0 && !unwanted; i-- {
+			l.Add(since[i])
+		}
 	}
 }
 

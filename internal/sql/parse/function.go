@@ -1,6 +1,10 @@
 package parse
 
-import "github.com/dolthub/vitess/go/vt/sqlparser"
+import (
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
 
 // Returns is the direction of a stored function's result. The tree of CREATE FUNCTION
 // is that of a CREATE PROCEDURE whose last parameter has this direction, and no name.
@@ -23,6 +27,51 @@ func ObjectOf(spec *sqlparser.ProcedureSpec) Object {
 		return FunctionObject
 	}
 	return ProcedureObject
+}
+
+// Characteristics is what a routine says of itself, in capitals. What it leaves out is empty.
+type Characteristics struct {
+	Access, Security, Comment string
+	Deterministic             bool
+}
+
+// CharacteristicsOf goes by the last of each kind.
+func CharacteristicsOf(list []sqlparser.Characteristic) (c Characteristics) {
+	for _, said := range list {
+		switch said.Type {
+		case sqlparser.CharacteristicValue_Comment:
+			c.Comment = said.Comment
+		case sqlparser.CharacteristicValue_Deterministic, sqlparser.CharacteristicValue_NotDeterministic:
+			c.Deterministic = said.Type == sqlparser.CharacteristicValue_Deterministic
+		case sqlparser.CharacteristicValue_SqlSecurityInvoker:
+			c.Security = "INVOKER"
+		case sqlparser.CharacteristicValue_SqlSecurityDefiner:
+			c.Security = "DEFINER"
+		case sqlparser.CharacteristicValue_ContainsSql:
+			c.Access = ""
+		case sqlparser.CharacteristicValue_LanguageSql:
+		default:
+			c.Access = strings.ToUpper(string(said.Type))
+		}
+	}
+	return c
+}
+
+// AsDefiner is false for stored text that says neither, which is from release 0.2.0 or before.
+func (c Characteristics) AsDefiner() bool { return c.Security == "DEFINER" }
+
+// Text returns the clauses, each on a line, as SHOW CREATE has them.
+func (c Characteristics) Text() (text string) {
+	add := func(said bool, clause string) {
+		if said {
+			text += "    " + clause + "\n"
+		}
+	}
+	add(c.Access != "", c.Access)
+	add(c.Deterministic, "DETERMINISTIC")
+	add(c.Security != "", "SQL SECURITY "+c.Security)
+	add(c.Comment != "", "COMMENT '"+strings.NewReplacer(`\`, `\\`, "'", "''", "\x00", `\0`, "\n", `\n`, "\r", `\r`).Replace(c.Comment)+"'")
+	return text
 }
 
 // AlterRoutine is ALTER PROCEDURE or ALTER FUNCTION.

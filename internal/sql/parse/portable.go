@@ -20,6 +20,7 @@ const (
 	prepared
 	hasDatabase  // only in an encoded statement, where the name, after its length, then precedes the text
 	hasCollation // likewise, and its number then comes first, as a uint16
+	asWrite      // see AsWrite
 )
 
 func (o origin) with(flag origin, set bool) origin {
@@ -145,6 +146,14 @@ func decode(data []byte, afford func(int64) error, parse func(string, origin) (*
 		return nil, errors.New("a statement is missing")
 	}
 	from, data := origin(data[0]), data[1:]
+	s, err := decodeInCollation(data, from&^asWrite, afford, parse)
+	if err == nil && from&asWrite != 0 {
+		s = s.AsWrite()
+	}
+	return s, err
+}
+
+func decodeInCollation(data []byte, from origin, afford func(int64) error, parse func(string, origin) (*Statement, error)) (*Statement, error) {
 	if from&hasCollation == 0 {
 		return decodeInDatabase(data, from, afford, parse)
 	} else if len(data) < 2 {

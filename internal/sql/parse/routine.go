@@ -22,13 +22,14 @@ const nestedStandIn = "varve:nested"
 
 // Header is what the tree of a CREATE VIEW, TRIGGER or PROCEDURE leaves out.
 type Header struct {
-	Object      Object
-	User, Host  string // the DEFINER; both are empty for the current user
-	Definer     Extent // the whole clause
-	IfNotExists Extent
-	Name        Extent // with its database
-	parameters  Extent // of a procedure, without their parentheses
-	body        int    // the token at which the body of a trigger or a procedure begins
+	Object          Object
+	User, Host      string // the DEFINER; both are empty for the current user
+	Definer         Extent // the whole clause
+	IfNotExists     Extent
+	Name            Extent // with its database
+	Characteristics Extent // of a procedure; empty, and where they would be, if it has none
+	parameters      Extent // of a procedure, without their parentheses
+	body            int    // the token at which the body of a trigger or a procedure begins
 }
 
 // Header reads the start of a statement that makes a view, a trigger or a procedure.
@@ -72,15 +73,12 @@ func (d *draft) header() (h Header) {
 	if h.Object == ProcedureObject && g.closing(g.next+1) > 0 {
 		h.parameters = Extent{g.at(g.next + 1).End(), g.at(g.closing(g.next + 1)).Start}
 		g.next = g.closing(g.next+1) + 1
+		h.Characteristics.Start = g.at(g.next - 1).End()
 		g.skipCharacteristics()
+		h.Characteristics.End = g.at(g.next - 1).End()
 	}
 	h.body = g.next
 	return h
-}
-
-// AfterParameters is the empty extent at which a procedure's characteristics begin.
-func (h Header) AfterParameters() Extent {
-	return Extent{h.parameters.End + len(")"), h.parameters.End + len(")")}
 }
 
 func (g *grammar) skipCharacteristics() {
@@ -426,6 +424,8 @@ func Databases(ast any) (names []string) {
 		case sqlparser.TableName:
 			names = append(names, node.DbQualifier.String())
 		case sqlparser.ProcedureName:
+			names = append(names, node.Qualifier.String())
+		case sqlparser.FuncExpr:
 			names = append(names, node.Qualifier.String())
 		case sqlparser.TriggerName:
 			names = append(names, node.Qualifier.String())

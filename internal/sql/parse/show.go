@@ -94,7 +94,8 @@ func (g *grammar) maintain() *Maintain {
 // KeepsWarnings reports whether the statement shows those of the one before, which must not be cleared for it.
 func (s *Statement) KeepsWarnings() bool {
 	show, ok := s.AST.(*Show)
-	return ok && (show.Subject == "warnings" || show.Subject == "errors")
+	_, gets := s.AST.(*GetDiagnostics)
+	return gets || ok && (show.Subject == "warnings" || show.Subject == "errors")
 }
 
 // isShow tells DESCRIBE or EXPLAIN of a table from that of a statement.

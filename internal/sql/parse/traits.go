@@ -60,6 +60,15 @@ func (s *Statement) Is(any Traits) bool {
 	return Traits(s.clauses.Load())&any != 0
 }
 
+// AsWrite returns a copy that has the traits of a write, here and on any node that it is sent to. It is for
+// a statement that has been found to call a stored function which may write, as its syntax cannot tell that.
+func (s *Statement) AsWrite() *Statement {
+	write := *s
+	write.Kind, write.origin = Write, s.origin|asWrite
+	write.traits |= UsesRows | Writes | CommitsItself.when(s.Is(MayCommit))
+	return &write
+}
+
 // classified gives a statement that has its AST its Kind and traits.
 func (s *Statement) classified() *Statement {
 	s.Kind = max(s.Kind, kindOf(s.AST))
@@ -93,7 +102,7 @@ func traitsOfDefinition(ast sqlparser.Statement) Traits {
 
 func traitsOf(ast sqlparser.Statement) Traits {
 	switch ast := ast.(type) {
-	case nil, sqlparser.SelectStatement, *Show, *sqlparser.Use, *sqlparser.Prepare, *sqlparser.Deallocate:
+	case nil, sqlparser.SelectStatement, *Do, *GetDiagnostics, *Show, *sqlparser.Use, *sqlparser.Prepare, *sqlparser.Deallocate:
 		return 0
 	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
 		return UsesRows | Writes
@@ -150,7 +159,7 @@ func clauseTraits(ast sqlparser.Statement) (t Traits) {
 				t |= UsesRows.when(!slices.Contains(madeUpDatabases, strings.ToLower(table.DbQualifier.String())))
 			}
 		case sqlparser.Lock:
-			t |= Locks.when(node.Type != "") | LocksForUpdate.when(node.Type != "" && !sharesLocks(node))
+			t |= Locks.when(node.Type != "") | LocksForUpdate.when(ForUpdate(node))
 		case sqlparser.FuncExpr:
 			t |= UsesNamedLocks.when(slices.Contains(namedLockFunctions, node.Name.Lowered()))
 		}
@@ -158,6 +167,7 @@ func clauseTraits(ast sqlparser.Statement) (t Traits) {
 	return t
 }
 
-func sharesLocks(lock sqlparser.Lock) bool {
-	return strings.HasPrefix(lock.Type, ForShare) || lock.Type == sqlparser.ShareModeStr
+// ForUpdate reports whether a query has a locking clause that is not FOR SHARE.
+func ForUpdate(lock sqlparser.Lock) bool {
+	return lock.Type != "" && !strings.HasPrefix(lock.Type, ForShare) && lock.Type != sqlparser.ShareModeStr
 }

@@ -98,6 +98,7 @@ type Result struct {
 type Privilege struct {
 	Type            sql.PrivilegeType
 	Database, Table string // both are empty for a global privilege
+	OfFunction      bool   // Table names a stored function, and not a procedure
 	UnderView       bool   // the table is written through a view
 	// Definer, unless it is zero, is that of the view which reads the table. It needs the privilege in place of the view's user.
 	Definer Definer

@@ -74,6 +74,8 @@ type Planner struct {
 	Databases Databases
 	Session   *sql.BaseSession
 	Access    *privilege.Checker
+	// AsOf is the time at which queries read, while a view that is read in the past calls a function. Otherwise it is nil.
+	AsOf any
 }
 
 // Plan returns the plan of a SELECT or a write, from the cache if it is there, and the Env to run it in.
@@ -142,6 +144,8 @@ func (pl *Planner) sourceOf(ctx *sql.Context, in *Input, ast sqlparser.Statement
 	}
 	if show, ok := ast.(*parse.Show); ok {
 		src.ast, src.show, src.reusable = show.Query, show, false
+	} else if do, ok := ast.(*parse.Do); ok {
+		src.ast = do.Query
 	}
 	src.values, src.types, err = pl.Arguments(ctx, in)
 	return src, err
@@ -185,7 +189,7 @@ func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []any, types [
 
 func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error) {
 	var stale *Query
-	src.reusable = src.reusable && !pl.Databases.InPast()
+	src.reusable = src.reusable && !pl.Databases.InPast() && pl.AsOf == nil
 	if src.reusable {
 		variants, _ := pl.Cache.plans.Get(src.key)
 		for _, q := range variants {
@@ -214,6 +218,7 @@ func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error)
 	warnings := pl.Session.WarningCount()
 	q, env, err := pl.makePlan(ctx, src)
 	if err == nil && src.reusable && !q.Unshared && pl.Session.WarningCount() == warnings { // a cached plan would not warn again
+		q.cached = true
 		pl.Cache.add(src.key, q, stale, q.bytes(src))
 	}
 	return q, env, err
@@ -274,7 +279,7 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 	pl.Cache.Planned.Add(1)
 	q, env := &Query{}, &expr.Env{Ctx: ctx, Params: slices.Clip(src.values)}
 	names := &resolver{planner: pl, query: q, show: src.show, presentOnly: src.key.describe && len(src.values) > 0}
-	options := bind.Options{Database: src.key.database, Confined: src.key.confined, Rows: src.rows}
+	options := bind.Options{Database: src.key.database, Confined: src.key.confined, Rows: src.rows, AsOf: pl.AsOf}
 	options.Builder = &expr.Builder{Ctx: ctx, Collation: src.key.collation}
 	planning := pl.Memory.Reserve() // the account goes on covering the most that it has held until the statement ends
 	defer planning.Release()
@@ -309,6 +314,9 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 		return nil, nil, err
 	}
 	q.Params, q.Positions = params, positionsOf(src.ast, q.Root, starred)
+	if q.CallsWriter {
+		q.Tables = tablesOf(q.Root)
+	}
 	if err := names.finish(ctx); err != nil {
 		return nil, nil, err
 	}

@@ -31,18 +31,23 @@ type Query struct {
 	dependence
 	RowSources   []*storage.Database // whose rows it reads or writes; more than one is an error
 	ReadsCatalog bool                // it names a table of information_schema or mysql
+
+	// CallsWriter says that it calls a stored function which may write. That may not change its Tables, which are listed only then.
+	CallsWriter bool
+	Tables      []plan.Table
+
+	routineBytes int64 // of its functions' text
+	cached       bool  // it has been given to the Cache
 }
 
 type localName struct{ qualifier, name string }
 
 // takes returns the values of all the plan's parameters, if it was made for such values, and such user variables.
 func (q *Query) takes(ctx *sql.Context, src source) (params []any, ok bool) {
-	for _, variable := range q.Variables {
-		if !variable.Holds(ctx) {
-			return nil, false
-		}
+	if !q.suitsVariables(ctx) {
+		return nil, false
 	}
-	params = slices.Clip(src.values)
+	params = slices.Grow(slices.Clip(src.values), len(q.locals))
 	for i, p := range q.Params {
 		var t sql.Type
 		if i < len(src.types) {
@@ -62,10 +67,19 @@ func (q *Query) takes(ctx *sql.Context, src source) (params []any, ok bool) {
 	return params, true
 }
 
+func (q *Query) suitsVariables(ctx *sql.Context) bool {
+	for _, variable := range q.Variables {
+		if !variable.Holds(ctx) {
+			return false
+		}
+	}
+	return true
+}
+
 // bytes estimates the memory that a plan keeps alive.
 func (q *Query) bytes(src source) int64 {
 	const ofAny, perColumn, perParam, perTextByte = 2 << 10, 200, 400, 24
-	bytes := int64(ofAny + perColumn*q.Columns + perTextByte*len(src.key.text))
+	bytes := q.routineBytes + int64(ofAny+perColumn*q.Columns+perTextByte*len(src.key.text))
 	for _, p := range q.Params {
 		bytes += perParam + expr.ValueBytes(p.Sample)
 	}

@@ -20,6 +20,7 @@ type resolver struct {
 	show        *parse.Show // if the statement is its query
 	presentOnly bool        // the time after AS OF may be a placeholder, which has no value yet
 	unshared    bool
+	functions   map[bind.Name]*bind.Function
 }
 
 // Relation implements bind.Catalog.

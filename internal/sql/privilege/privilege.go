@@ -80,6 +80,9 @@ func (c *Checker) checkStaging(database string) error {
 	return nil
 }
 
+// Scope returns the present one.
+func (c *Checker) Scope() Scope { return c.scope }
+
 // Restore returns to an earlier scope.
 func (c *Checker) Restore(outer Scope) { c.scope = outer }
 
@@ -171,6 +174,8 @@ func (c *Checker) AuthorizeMention(ctx *sql.Context, in spelling.Schema, on plan
 func (c *Checker) refuse(ctx *sql.Context, p plan.Privilege) error {
 	who := c.holder()
 	switch err := c.CheckVisible(ctx, p.Database, p.Table); {
+	case p.OfFunction:
+		return c.refuseRoutine(p)
 	case err != nil:
 		return err
 	case c.grantedTo(who, p), c.scope.inTrigger && c.scope.limit == nil && p.UnderView:
@@ -214,7 +219,7 @@ func holds(all account.Held, p plan.Privilege) bool {
 	}
 	own := all.Database(p.Database)
 	if p.Type == sql.PrivilegeType_Execute || p.Type == sql.PrivilegeType_AlterRoutine {
-		return own.Has(p.Type) || own.Routine(p.Table, true).Has(p.Type)
+		return own.Has(p.Type) || own.Routine(p.Table, !p.OfFunction).Has(p.Type)
 	}
 	instead := func(other sql.PrivilegeType) bool {
 		return holds(all, plan.Privilege{Type: other, Database: p.Database, Table: p.Table})
@@ -222,19 +227,27 @@ func holds(all account.Held, p plan.Privilege) bool {
 	return own.Has(p.Type) || all.OnTable(p.Database, p.Table, p.Type) || p.ToLock && (instead(sql.PrivilegeType_Delete) || instead(sql.PrivilegeType_LockTables))
 }
 
-// AuthorizeCall checks the privilege to call a procedure.
-func (c *Checker) AuthorizeCall(ctx *sql.Context, database, name string) error {
+// AuthorizeCall checks the privilege to call a procedure or a function.
+func (c *Checker) AuthorizeCall(ctx *sql.Context, database, name string, isFunction bool) error {
 	if err := c.CheckVisible(ctx, database, ""); err != nil || c.unchecked() {
 		return err
 	}
-	p, who := plan.Privilege{Type: sql.PrivilegeType_Execute, Database: database, Table: name}, c.holder()
-	if c.grantedTo(who, p) {
-		if c.withinLimit(p) {
-			return nil
-		}
+	p := plan.Privilege{Type: sql.PrivilegeType_Execute, Database: database, Table: name, OfFunction: isFunction}
+	if c.has(p) {
+		return nil
+	}
+	return c.refuseRoutine(p)
+}
+
+func (c *Checker) refuseRoutine(p plan.Privilege) error {
+	who, code := c.holder(), sqlerr.TableDenied
+	if c.grantedTo(who, p) { // but not to the definer of the code that borrows
 		who.Account = c.Actor()
 	}
-	return sqlerr.TableDenied.New("EXECUTE command denied to user '%s' for routine '%s.%s'", who.User, database, name)
+	if p.OfFunction {
+		code = sqlerr.Code{Number: 1370, State: "42000"}
+	}
+	return code.New("%s command denied to user '%s' for routine '%s.%.64s'", p.Type, who.User, p.Database, p.Table)
 }
 
 // holder returns the account whose privileges count: the session's, or a definer.

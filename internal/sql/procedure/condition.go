@@ -2,6 +2,7 @@ package procedure
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,13 +39,24 @@ type warning struct {
 var warningStates = map[int]string{
 	1048: "23000", 1050: "42S01", 1051: "42S02", 1060: "42S21", 1061: "42000", 1062: "23000", 1091: "42000", 1146: "42S02", 1235: "42000",
 	1261: "01000", 1262: "01000", 1263: "22004", 1264: "22003", 1265: "01000", 1292: "22007", 1305: "42000", 1329: "02000", 1365: "22012",
-	1367: "22007", 1406: "22001", 1441: "22008", 1451: "23000", 1452: "23000", 1642: "01000", 1690: "22003",
+	1367: "22007", 1406: "22001", 1441: "22008", 1451: "23000", 1452: "23000", 1642: "01000", 1690: "22003", 1758: "35000",
 }
 
-// Signalled is the last warning that a SIGNAL gave, with its SQLSTATE, for the handlers of the routine's callers.
+// Signalled has what a session's list does not keep of the last condition that a routine gave, for the handlers of its callers too.
 type Signalled struct {
+	// Code may be set to that of the error which the client's previous statement has left.
+	Code    sqlerr.Code
 	warning *sql.Warning
-	state   string
+
+	raised *mysql.SQLError   // nil unless the condition is from a SIGNAL
+	items  map[string]string // those that the SIGNAL set, such as table_name
+}
+
+func (last *Signalled) stateOf(w *sql.Warning) string {
+	if w == last.warning || w.Level == "Error" && w.Code == last.Code.Number {
+		return last.Code.State
+	}
+	return cmp.Or(warningStates[w.Code], "HY000")
 }
 
 // give adds a condition to the session's, unless it is there already.
@@ -61,7 +73,11 @@ func (c *call) give(raised error) {
 		given.Level = "Warning"
 	}
 	c.ctx.Session.Warn(given)
-	*c.host.Signalled() = Signalled{given, condition.State}
+	last := c.host.Signalled()
+	if last.raised != condition {
+		*last = Signalled{}
+	}
+	last.warning, last.Code = given, code(condition.Num, condition.State)
 }
 
 // runHandler lets the handler begin with the conditions that it is run for, so that it can show them. It does not leave them.
@@ -69,10 +85,10 @@ func (c *call) runHandler(h *sqlparser.DeclareHandler, block *scope, raised erro
 	if listed := c.ctx.Warnings(); len(listed) == 0 || listed[0].Level != "Error" || listed[0].Code != sqlerr.Translate(cause(raised)).Num {
 		c.give(raised) // unless a RESIGNAL has
 	}
-	inner := newScope(block)
-	inner.handling, inner.handled = raised, c.ctx.Warnings()
+	inner := c.enter(h, block)
+	inner.handling, inner.handled = raised, c.currentArea()
 	err := c.runBody(inner, h.Statement)
-	if left := c.ctx.Warnings(); len(left) > 0 && slices.Contains(inner.handled, left[0]) {
+	if left := c.ctx.Warnings(); len(left) > 0 && slices.Contains(inner.handled.conditions, left[0]) {
 		c.ctx.Session.ClearWarnings()
 	}
 	return err
@@ -87,10 +103,7 @@ func (c *call) raiseWarning(s *scope) error {
 		if given.Level != "Warning" && given.Level != "Note" {
 			continue
 		}
-		state := cmp.Or(warningStates[given.Code], "HY000")
-		if last := c.host.Signalled(); given == last.warning {
-			state = last.state
-		}
+		state := c.host.Signalled().stateOf(given)
 		w := warning{error: code(given.Code, state).New("%s", given.Message), given: true, isNote: given.Level == "Note"}
 		if h, _ := s.findHandler(w); h != nil {
 			return w
@@ -203,18 +216,24 @@ func (s *scope) state(condition string) string {
 	return innermost(s, condition, func(s *scope) map[string]string { return s.conditions })
 }
 
+// activeHandler returns the scope of the innermost handler that is running, or nil.
+func (s *scope) activeHandler() *scope {
+	for s != nil && s.handling == nil {
+		s = s.outer
+	}
+	return s
+}
+
 func (c *call) resignal(s *scope, st *sqlparser.Resignal) error {
-	for handler := s; handler != nil; handler = handler.outer {
-		if handler.handling != nil {
-			return c.raiseAgain(s, &st.Signal, handler)
-		}
+	if handler := s.activeHandler(); handler != nil {
+		return c.raiseAgain(s, &st.Signal, handler)
 	}
 	return errNoHandler.New("RESIGNAL when handler not active")
 }
 
 // raiseAgain brings back the conditions that a handler began with. An SQLSTATE adds one to them. Without that, the error is changed in place.
 func (c *call) raiseAgain(s *scope, st *sqlparser.Signal, handler *scope) error {
-	raised, earlier := c.signal(s, st, handler.handling), handler.handled
+	raised, earlier := c.signal(s, st, handler), handler.handled.conditions
 	if st.SqlStateValue == "" && st.ConditionName == "" {
 		if len(earlier) == 0 || earlier[0].Level != "Error" {
 			return raised
@@ -230,11 +249,14 @@ func (c *call) raiseAgain(s *scope, st *sqlparser.Signal, handler *scope) error 
 	return raised
 }
 
-// signal raises a condition, which is a variant of handled unless that is nil.
-func (c *call) signal(s *scope, st *sqlparser.Signal, handled error) error {
+// signal raises a condition, which is a variant of the handler's unless that is nil.
+func (c *call) signal(s *scope, st *sqlparser.Signal, handler *scope) error {
 	c.host.ClearWarnings()
+	var handled error
 	var caught *mysql.SQLError
-	if handled != nil {
+	var items map[string]string
+	if handler != nil {
+		handled, items = handler.handling, maps.Clone(handler.handled.signalled.items)
 		caught = sqlerr.Translate(cause(handled))
 	}
 	code, message := sqlerr.Code{Number: 1644, State: cmp.Or(st.SqlStateValue, s.state(st.ConditionName))}, "Unhandled user-defined exception condition"
@@ -265,26 +287,36 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, handled error) error {
 			if number == 0 || err != nil {
 				return errBadSignal.New("Variable 'MYSQL_ERRNO' can't be set to the value of '%s'", text)
 			}
+		default:
+			put(&items, string(item.ConditionItemName), text)
 		}
 	}
+	raised := code.New("%s", message)
+	*c.host.Signalled() = Signalled{raised: raised, items: items}
 	// If it raises an error, handle changes this to -1.
 	c.ctx.GetLastQueryInfo().RowCount.Store(0)
 	if w, mild := handled.(warning); mild && st.SqlStateValue == "" && st.ConditionName == "" { // it keeps its level
-		return warning{error: code.New("%s", message), isNote: w.isNote}
+		return warning{error: raised, isNote: w.isNote}
 	}
 	if strings.HasPrefix(code.State, warningClass) {
-		return warning{error: code.New("%s", message)}
+		return warning{error: raised}
 	}
-	return code.New("%s", message)
+	return raised
 }
 
-func (c *call) signalItem(s *scope, item *sqlparser.SignalInfo) (text string, err error) {
-	const longest = 128
-	v, err := c.host.Evaluate(c.ctx, &item.Value, s, false)
-	if v.Value != nil && err == nil {
-		text, err = expr.Text(&expr.Env{Ctx: c.ctx}, v.Value, v.Type)
+func (c *call) text(s *scope, e *sqlparser.Expr) (text string, isNull bool, _ error) {
+	v, err := c.evaluate(s, e, false)
+	if err != nil || v.Value == nil {
+		return "", true, err
 	}
-	if err == nil && (v.Value == nil || len([]rune(text)) > longest) {
+	text, err = expr.Text(c.env(c.ctx), v.take(), v.Type)
+	return text, false, err
+}
+
+func (c *call) signalItem(s *scope, item *sqlparser.SignalInfo) (string, error) {
+	const longest = 128
+	text, isNull, err := c.text(s, &item.Value)
+	if err == nil && (isNull || len([]rune(text)) > longest) {
 		err = errBadSignal.New("Variable '%s' can't be NULL, or longer than %d characters", strings.ToUpper(string(item.ConditionItemName)), longest)
 	}
 	return text, err

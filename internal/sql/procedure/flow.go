@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // jump is how LEAVE, ITERATE and an EXIT handler pass the statements between them and their target.
@@ -57,16 +58,7 @@ func (c *call) runAll(s *scope, statements sqlparser.Statements) error {
 func (c *call) step(s *scope, statement sqlparser.Statement) error {
 	switch st := statement.(type) {
 	case *sqlparser.BeginEndBlock:
-		inner := newScope(s)
-		if c.resuming() {
-			inner = c.wayBack[0].scope
-		}
-		err := c.runAll(inner, st.Statements)
-		c.memory.drop(inner.bytes())
-		if j, ok := err.(jump); ok && (j.block == inner || j.reaches(st.Label)) {
-			return nil
-		}
-		return err
+		return c.runBlock(s, st)
 	case *sqlparser.IfStatement:
 		return c.runIf(s, st)
 	case *sqlparser.CaseStatement:
@@ -95,20 +87,43 @@ func (c *call) step(s *scope, statement sqlparser.Statement) error {
 		return c.fetch(s, st)
 	case *sqlparser.CloseCursor:
 		return c.close(s, st.Name)
+	case *sqlparser.Return:
+		return c.runReturn(s, st)
+	case *parse.GetDiagnostics:
+		return c.getDiagnostics(s, st)
 	}
 	return c.execute(s, statement)
 }
 
-func (c *call) literal(s *scope, e *sqlparser.Expr) (*expr.Literal, error) {
+func (c *call) runBlock(s *scope, st *sqlparser.BeginEndBlock) error {
+	var inner *scope
+	if c.resuming() {
+		inner = c.wayBack[0].scope
+	} else {
+		inner = c.enter(st, s)
+	}
+	err := c.runAll(inner, st.Statements)
+	c.memory.drop(inner.bytes())
+	inner.forgetValues()
+	if j, ok := err.(jump); ok && (j.block == inner || j.reaches(st.Label)) {
+		return nil
+	}
+	return err
+}
+
+func (c *call) literal(s *scope, e *sqlparser.Expr) (expr.Literal, error) {
 	c.host.ClearWarnings()
-	v, err := c.host.Evaluate(c.ctx, e, s, false)
-	return &expr.Literal{Value: v.Value, T: v.Type}, c.orWarning(s, err)
+	v, err := c.evaluate(s, e, false)
+	if err != nil {
+		return expr.Literal{}, err
+	}
+	return expr.Literal{Value: v.take(), T: v.Type}, c.raiseWarning(s)
 }
 
 // holds tests a condition or, given an operand, whether that equals e.
-func (c *call) holds(s *scope, operand expr.Expr, e *sqlparser.Expr) (bool, error) {
-	value, err := c.literal(s, e)
-	if err != nil {
+func (c *call) holds(s *scope, operand expr.Expr, e *sqlparser.Expr) (_ bool, err error) {
+	value := &c.tested
+	if *value, err = c.literal(s, e); err != nil {
 		return false, err
 	}
 	var condition expr.Expr
@@ -120,7 +135,9 @@ func (c *call) holds(s *scope, operand expr.Expr, e *sqlparser.Expr) (bool, erro
 	if err != nil {
 		return false, err
 	}
-	return expr.Holds(&expr.Env{Ctx: c.ctx}, condition)
+	holds, err := expr.Holds(c.env(c.ctx), condition)
+	value.Value = nil
+	return holds, err
 }
 
 func (c *call) runIf(s *scope, st *sqlparser.IfStatement) error {
@@ -137,15 +154,17 @@ func (c *call) runIf(s *scope, st *sqlparser.IfStatement) error {
 	return c.runAll(s, st.Else)
 }
 
-func (c *call) runCase(s *scope, st *sqlparser.CaseStatement) (err error) {
+func (c *call) runCase(s *scope, st *sqlparser.CaseStatement) error {
 	if c.resuming() {
 		return c.runAll(s, nil)
 	}
 	var operand expr.Expr // it is evaluated once
 	if st.Expr != nil {
-		if operand, err = c.literal(s, &st.Expr); err != nil {
+		value, err := c.literal(s, &st.Expr)
+		if err != nil {
 			return err
 		}
+		operand = &value
 	}
 	for i, when := range st.Cases {
 		if holds, err := c.holds(s, operand, &st.Cases[i].Case); err != nil {
@@ -162,7 +181,7 @@ func (c *call) runCase(s *scope, st *sqlparser.CaseStatement) (err error) {
 
 // loop goes on while one condition holds before the body, and until the other does after it. Either may be nil.
 func (c *call) loop(s *scope, label string, while *sqlparser.Expr, body sqlparser.Statements, until *sqlparser.Expr) error {
-	for {
+	for c.repeats = true; ; {
 		if while != nil && !c.resuming() {
 			if holds, err := c.holds(s, nil, while); !holds {
 				return err

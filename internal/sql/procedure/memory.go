@@ -66,7 +66,10 @@ func (m *memory) drop(bytes int64) {
 	}
 }
 
-func (m *memory) close() { m.host.Release(m.heldBytes) }
+func (m *memory) close() {
+	m.floorBytes = 0
+	m.drop(m.liveBytes)
+}
 
 // bytes returns the size of what a scope itself has declared.
 func (s *scope) bytes() int64 {

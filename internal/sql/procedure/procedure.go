@@ -1,4 +1,4 @@
-// Package procedure is a tree-walking interpreter for stored procedures and triggers: their variables,
+// Package procedure is a tree-walking interpreter for stored procedures, functions and triggers: their variables,
 // control flow, cursors and handlers. Every other statement, and every expression, it hands
 // back to its Host, to which the variables are parameters.
 //
@@ -39,8 +39,8 @@ type Result struct {
 type Host interface {
 	// Run returns, with the error of a CALL, the result sets that came before it.
 	Run(ctx *sql.Context, statement sqlparser.Statement, in Variables) (Result, error)
-	// Evaluate, in strict mode, fails on a bad value in an expression whose result is to be stored.
-	Evaluate(ctx *sql.Context, e *sqlparser.Expr, in Variables, toStore bool) (Variable, error)
+	// Evaluate may also return a Formula, which holds for as long as the same variables are in scope.
+	Evaluate(ctx *sql.Context, e *sqlparser.Expr, in Variables, use Use) (Variable, Formula, error)
 	// Retain accounts for a result set that is kept until the statement ends.
 	Retain(ctx *sql.Context, set Result) error
 	// Hold waits until the statement may hold more working memory, and Release undoes that.
@@ -64,14 +64,31 @@ type Variables interface {
 	Find(qualifier, name string) *Variable
 }
 
-// call is one run of a procedure or a trigger.
+// call is one run of a procedure or a trigger, or a series of runs of a function.
 type call struct {
 	ctx       *sql.Context
 	host      Host
 	collation sql.CollationID // of strings that declare none
 	result    Result
+	returned  *Variable // nil unless it is a function's
 	memory    memory
 	progress
+
+	// What runs again finds its scopes and variables at the same addresses, to which its formulas are bound.
+	repeats  bool
+	scopes   map[any]*scope // by the block or the handler
+	formulas map[*sqlparser.Expr]Formula
+
+	// These are here only so that no step allocates them.
+	evaluated Variable
+	tested    expr.Literal
+	scratch   expr.Env
+}
+
+// env returns one in which to convert or test a value.
+func (c *call) env(ctx *sql.Context) *expr.Env {
+	c.scratch.Reset(ctx)
+	return &c.scratch
 }
 
 // Call runs a procedure with a value for each parameter, and leaves in args those that the
@@ -84,17 +101,8 @@ func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation 
 	}
 	c, parameters := &call{ctx: ctx, host: host, collation: collation, memory: memory{host: host}}, &scope{}
 	defer c.memory.close()
-	for i, p := range spec.Params {
-		v, err := c.declare(parameters, p.Name, p.Type)
-		if err == nil {
-			err = c.memory.reserve(c.ctx, parameters)
-		}
-		if err == nil && p.Direction != sqlparser.ProcedureParamDirection_Out {
-			err = v.set(ctx, args[i])
-		}
-		if err != nil {
-			return Result{}, err
-		}
+	if err := c.pass(parameters, spec, args); err != nil {
+		return Result{}, err
 	}
 	defer enter()() // even after a panic, which the session survives
 	if err := c.runBody(parameters, spec.Body); err != nil {
@@ -104,6 +112,25 @@ func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation 
 		args[i] = *parameters.Find("", p.Name)
 	}
 	return c.result, nil
+}
+
+// pass declares a routine's parameters, and gives them their values.
+func (c *call) pass(parameters *scope, spec *sqlparser.ProcedureSpec, args []Variable) error {
+	parameters.empty()
+	for i := range args {
+		p := &spec.Params[i]
+		v, err := c.declare(parameters, p.Name, &p.Type)
+		if err == nil {
+			err = c.memory.reserve(c.ctx, parameters)
+		}
+		if err == nil && p.Direction != sqlparser.ProcedureParamDirection_Out {
+			err = v.set(c.ctx, &args[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Assign sets a user variable, if name begins with @, or else one of a routine's, which may be nil.
@@ -123,7 +150,7 @@ func Assign(ctx *sql.Context, in Variables, name string, from Variable) error {
 func AssignLocal(ctx *sql.Context, in Variables, qualifier, name string, from Variable) error {
 	if in != nil {
 		if v := in.Find(qualifier, name); v != nil {
-			return v.set(ctx, from)
+			return v.set(ctx, &from)
 		}
 	}
 	return errUndeclared.New("Undeclared variable: %s", name)
@@ -197,12 +224,13 @@ func (c *call) set(s *scope, set *sqlparser.Set) (err error) {
 }
 
 func (c *call) assign(s *scope, e *sqlparser.Expr, targets ...*Variable) error {
-	v, err := c.host.Evaluate(c.ctx, e, s, true)
+	v, err := c.evaluate(s, e, true)
 	if err != nil {
 		return targets[0].failed(err) // several are assigned only by their DECLARE, and are still NULL
 	}
 	for i := 0; i < len(targets) && err == nil; i++ {
 		err = targets[i].set(c.ctx, v)
 	}
+	v.take()
 	return err
 }

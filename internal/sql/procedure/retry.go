@@ -55,6 +55,7 @@ type retryPoint struct {
 	Transaction
 	path      []place
 	result    Result
+	scopes    []scope // those around the end of the path, from the innermost
 	variables map[*Variable]Variable
 	cursors   map[*cursor]*Result
 	liveBytes int64
@@ -73,6 +74,7 @@ func (c *call) markRetryPoint(at place) {
 	}
 	p := &retryPoint{Transaction: tx, path: slices.Clone(c.path), result: c.result, variables: map[*Variable]Variable{}}
 	for s := at.scope; s != nil; s = s.outer {
+		p.scopes = append(p.scopes, *s)
 		for _, v := range s.variables {
 			p.variables[v] = *v
 		}
@@ -89,6 +91,11 @@ func (c *call) markRetryPoint(at place) {
 
 func (p *retryPoint) restore(c *call) {
 	c.result, c.wayBack, c.memory.liveBytes = p.result, p.path, p.liveBytes
+	s := p.path[len(p.path)-1].scope
+	for _, was := range p.scopes {
+		*s = was
+		s = s.outer
+	}
 	for v, was := range p.variables {
 		*v = was
 	}

@@ -10,21 +10,54 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 )
 
-// scope is what one run of a block has declared. Names are in lower case.
+// scope is what the latest run of a block has declared. Names are in lower case.
 type scope struct {
 	outer      *scope
-	rows       *triggerRows // nil outside a trigger
-	variables  map[string]*Variable
+	rows       *triggerRows         // nil outside a trigger
+	variables  []*Variable          // in order. Beyond its length are those that an earlier run went on to declare.
+	named      map[string]*Variable // those too
 	cursors    map[string]*cursor
 	conditions map[string]string // to SQLSTATE
 	handlers   []*sqlparser.DeclareHandler
-	handling   error          // it is the scope of a handler of outer, which was run for this
-	handled    []*sql.Warning // the session's conditions when that handler began, newest first
+	handling   error // it is the scope of a handler of outer, which was run for this
+	handled    *area // as it was when that handler began
 
 	reservedBytes int64 // see memory.reserve
 }
 
 func newScope(outer *scope) *scope { return &scope{outer: outer, rows: outer.rows} }
+
+// enter returns an empty scope for a block or a handler. Neither can be entered again while it runs.
+func (c *call) enter(of any, outer *scope) *scope {
+	s := c.scopes[of]
+	if s != nil {
+		s.empty()
+		return s
+	}
+	if c.scopes == nil {
+		c.scopes = map[any]*scope{}
+	}
+	s = newScope(outer)
+	c.scopes[of] = s
+	return s
+}
+
+// empty takes back the declarations of an earlier run. The next makes the same ones, in the same order.
+func (s *scope) empty() {
+	s.variables, s.handlers, s.reservedBytes = s.variables[:0], s.handlers[:0], 0
+}
+
+// forgetValues follows a run of a block.
+func (s *scope) forgetValues() {
+	for _, v := range s.variables {
+		v.Value, v.bytes = nil, 0
+	}
+	if s.cursors != nil { // which is quicker than to range over no map
+		for _, found := range s.cursors {
+			found.rest = nil
+		}
+	}
+}
 
 // put makes a scope's map when it is first needed, as a trigger makes its scopes for every row.
 func put[T any](in *map[string]T, name string, v T) {
@@ -44,12 +77,15 @@ func innermost[T any](s *scope, name string, in func(*scope) map[string]T) (foun
 
 // Find implements Variables.
 func (s *scope) Find(qualifier, name string) *Variable {
-	if qualifier == "" {
-		return innermost(s, name, func(s *scope) map[string]*Variable { return s.variables })
-	} else if s.rows == nil {
-		return nil
+	if qualifier != "" && s.rows != nil {
+		return s.rows.find(qualifier, name)
 	}
-	return s.rows.find(qualifier, name)
+	for name = strings.ToLower(name); s != nil && qualifier == ""; s = s.outer {
+		if v := s.named[name]; v != nil && v.position < len(s.variables) {
+			return v
+		}
+	}
+	return nil
 }
 
 // Variable is a local variable, a parameter, or a column of OLD or NEW.
@@ -61,13 +97,14 @@ type Variable struct {
 	name     string
 	assigned bool
 	ofRow    bool // it is a column of OLD or NEW
-	memory   *memory
+	position int  // in its scope
+	owner    *call
 	bytes    int64 // what memory has been charged for it
 }
 
 // set converts a value as for a column.
-func (v *Variable) set(ctx *sql.Context, from Variable) error {
-	env := &expr.Env{Ctx: ctx}
+func (v *Variable) set(ctx *sql.Context, from *Variable) error {
+	env := v.owner.env(ctx)
 	exact, t := from.Padding.Assigned(from.Value, from.Type, v.Type)
 	value, err := v.bounds.Store(env, exact, t, v.Type)
 	if misfit, ok := err.(*expr.Misfit); ok {
@@ -81,7 +118,7 @@ func (v *Variable) set(ctx *sql.Context, from Variable) error {
 		expr.NoteRounding(env, exact, t, value, v.name, 1)
 	}
 	bytes := ChargeFor(value)
-	if err := v.memory.replace(ctx, v.bytes, bytes); err != nil {
+	if err := v.owner.memory.replace(ctx, v.bytes, bytes); err != nil {
 		return v.failed(err)
 	}
 	v.Value, v.assigned, v.bytes = value, true, bytes
@@ -96,14 +133,21 @@ func (v *Variable) failed(err error) error {
 	return err
 }
 
-func (c *call) declare(s *scope, name string, declared sqlparser.ColumnType) (*Variable, error) {
-	t, err := bind.DeclaredType(declared, c.collation)
-	v := &Variable{name: name, Type: t, memory: &c.memory}
-	if err == nil {
-		v.Padding, v.bounds = bind.DeclaredNumber(declared, t)
+func (c *call) declare(s *scope, name string, declared *sqlparser.ColumnType) (*Variable, error) {
+	position := len(s.variables)
+	if earlier := s.variables[:cap(s.variables)]; position < len(earlier) && earlier[position] != nil {
+		s.variables = earlier[:position+1]
+		return earlier[position], nil
 	}
-	put(&s.variables, name, v)
-	return v, err
+	t, err := bind.DeclaredType(*declared, c.collation)
+	if err != nil {
+		return nil, err
+	}
+	v := &Variable{name: name, Type: t, position: position, owner: c}
+	v.Padding, v.bounds = bind.DeclaredNumber(*declared, t)
+	s.variables = append(s.variables, v)
+	put(&s.named, name, v)
+	return v, nil
 }
 
 func (c *call) declareAny(s *scope, d *sqlparser.Declare) (err error) {
@@ -113,13 +157,15 @@ func (c *call) declareAny(s *scope, d *sqlparser.Declare) (err error) {
 	case d.Condition != nil:
 		put(&s.conditions, d.Condition.Name, d.Condition.SqlStateValue)
 	case d.Cursor != nil:
-		put(&s.cursors, d.Cursor.Name, &cursor{query: d.Cursor.SelectStmt, scope: s})
+		if s.cursors[strings.ToLower(d.Cursor.Name)] == nil {
+			put(&s.cursors, d.Cursor.Name, &cursor{query: d.Cursor.SelectStmt, scope: s})
+		}
 	case d.Handler != nil:
 		s.handlers = append(s.handlers, d.Handler)
 	default:
-		declared := make([]*Variable, len(d.Variables.Names))
-		for i, name := range d.Variables.Names {
-			if declared[i], err = c.declare(s, name.String(), d.Variables.VarType); err != nil {
+		first := len(s.variables)
+		for _, name := range d.Variables.Names {
+			if _, err = c.declare(s, name.String(), &d.Variables.VarType); err != nil {
 				return err
 			}
 			if err = c.memory.reserve(c.ctx, s); err != nil {
@@ -128,7 +174,7 @@ func (c *call) declareAny(s *scope, d *sqlparser.Declare) (err error) {
 		}
 		if initial := &d.Variables.VarType.Default; *initial != nil {
 			c.host.ClearWarnings()
-			return c.orWarning(s, c.assign(s, initial, declared...))
+			return c.orWarning(s, c.assign(s, initial, s.variables[first:]...))
 		}
 	}
 	return nil

@@ -15,7 +15,7 @@ type triggerRows struct {
 	columns  []plan.TableColumn
 	old, now sql.Row
 	named    map[triggerColumn]*Variable
-	memory   *memory
+	owner    *call
 }
 
 type triggerColumn struct {
@@ -34,7 +34,7 @@ func (r *triggerRows) find(qualifier, name string) *Variable {
 	}
 	if r.named[column] == nil {
 		c := &r.columns[ordinal]
-		r.named[column] = &Variable{name: name, Type: c.Type, Padding: c.Padding, bounds: c.Bounds, Value: row[column.ordinal], ofRow: true, memory: r.memory}
+		r.named[column] = &Variable{name: name, Type: c.Type, Padding: c.Padding, bounds: c.Bounds, Value: row[column.ordinal], ofRow: true, owner: r.owner}
 	}
 	return r.named[column]
 }
@@ -43,7 +43,7 @@ func (r *triggerRows) find(qualifier, name string) *Variable {
 func Fire(ctx *sql.Context, host Host, body sqlparser.Statement, collation sql.CollationID, columns []plan.TableColumn, old, now sql.Row) error {
 	c := &call{ctx: ctx, host: host, collation: collation, memory: memory{host: host}}
 	defer c.memory.close()
-	rows := &triggerRows{columns, old, now, map[triggerColumn]*Variable{}, &c.memory}
+	rows := &triggerRows{columns, old, now, map[triggerColumn]*Variable{}, c}
 	if err := c.run(&scope{rows: rows}, body); err != nil {
 		return cause(err)
 	}

@@ -25,6 +25,7 @@ type walker struct {
 	call
 	visitor Visitor
 	labels  []label
+	returns bool // it has met a RETURN
 }
 
 type label struct {
@@ -32,18 +33,29 @@ type label struct {
 	loops bool
 }
 
-// WalkProcedure checks a procedure that is being made.
+// WalkProcedure checks a procedure or a function that is being made.
 func WalkProcedure(ctx *sql.Context, spec *sqlparser.ProcedureSpec, collation sql.CollationID, visitor Visitor) error {
 	w, parameters := &walker{call: call{ctx: ctx, collation: collation}, visitor: visitor}, &scope{}
-	for _, p := range spec.Params {
+	declared, result := parse.Signature(spec)
+	for _, p := range declared {
 		if parameters.Find("", p.Name) != nil {
 			return code(1330, "42000").New("Duplicate parameter: %s", p.Name)
 		}
-		if _, err := w.declare(parameters, p.Name, p.Type); err != nil {
+		if _, err := w.declare(parameters, p.Name, &p.Type); err != nil {
 			return err
 		}
 	}
-	return w.walk(parameters, spec.Body)
+	if result == nil {
+		return w.walk(parameters, spec.Body)
+	}
+	var err error
+	if w.returned, err = w.declare(&scope{}, "", result); err == nil {
+		err = w.walk(parameters, spec.Body)
+	}
+	if err == nil && !w.returns {
+		err = code(1320, "42000").New("No RETURN found in FUNCTION %s", spec.ProcName.Name)
+	}
+	return err
 }
 
 // WalkTrigger checks a trigger that is being made. It has both OLD and NEW, whatever its event.
@@ -69,13 +81,19 @@ type resultFinder bool
 func (*resultFinder) Assignment(*sqlparser.SetVarExpr) error { return nil }
 
 func (found *resultFinder) Statement(statement sqlparser.Statement, _ Variables) error {
-	switch ast := parse.FromAST(statement).AST.(type) {
-	case sqlparser.SelectStatement:
-		*found = *found || ast.GetInto() == nil
-	case *sqlparser.Execute, *sqlparser.Explain, *sqlparser.Analyze, *sqlparser.Show, *parse.Show, *parse.Maintain:
-		*found = true
-	}
+	*found = *found || resultFinder(MayReturnRows(parse.FromAST(statement).AST))
 	return nil
+}
+
+// MayReturnRows reports whether a statement other than a CALL may have a result set.
+func MayReturnRows(ast sqlparser.Statement) bool {
+	switch ast := ast.(type) {
+	case sqlparser.SelectStatement:
+		return ast.GetInto() == nil
+	case *sqlparser.Execute, *sqlparser.Explain, *sqlparser.Analyze, *sqlparser.Show, *parse.Show, *parse.Maintain:
+		return true
+	}
+	return false
 }
 
 func (w *walker) walk(s *scope, statements ...sqlparser.Statement) (err error) {
@@ -112,17 +130,21 @@ func (w *walker) step(s *scope, statement sqlparser.Statement) (err error) {
 	case *sqlparser.Declare:
 		return w.declaration(s, st)
 	case *sqlparser.Set:
-		for _, assignment := range st.Exprs {
-			if assignment.Scope == sqlparser.SetScope_User || !isWord(s, assignment.Expr) {
-				err = cmp.Or(err, w.expression(s, assignment.Expr))
-			}
-			err = cmp.Or(err, w.visitor.Assignment(assignment))
-		}
-		return err
+		return w.assignments(s, st)
+	case *sqlparser.Return:
+		return w.result(s, st)
+	case *parse.GetDiagnostics:
+		return checkTargets(s, st)
 	case *sqlparser.Signal:
 		return w.signal(s, st)
 	case *sqlparser.Resignal:
 		return w.signal(s, &st.Signal)
+	}
+	return w.other(s, statement)
+}
+
+func (w *walker) other(s *scope, statement sqlparser.Statement) (err error) {
+	switch st := statement.(type) {
 	case *sqlparser.OpenCursor:
 		_, err = s.cursor(st.Name)
 	case *sqlparser.CloseCursor:
@@ -133,6 +155,33 @@ func (w *walker) step(s *scope, statement sqlparser.Statement) (err error) {
 		err = w.visitor.Statement(parse.WithoutHints(statement), s)
 	}
 	return err
+}
+
+func (w *walker) assignments(s *scope, set *sqlparser.Set) (err error) {
+	for _, assignment := range set.Exprs {
+		if assignment.Scope == sqlparser.SetScope_User || !isWord(s, assignment.Expr) {
+			err = cmp.Or(err, w.expression(s, assignment.Expr))
+		}
+		err = cmp.Or(err, w.visitor.Assignment(assignment))
+	}
+	return err
+}
+
+func (w *walker) result(s *scope, st *sqlparser.Return) error {
+	if w.returned == nil {
+		return errStrayReturn
+	}
+	w.returns = true
+	return w.expression(s, st.Expr)
+}
+
+func checkTargets(s *scope, st *parse.GetDiagnostics) error {
+	for _, item := range st.Items {
+		if !strings.HasPrefix(item.Variable, "@") && s.Find("", item.Variable) == nil {
+			return errUndeclared.New("Undeclared variable: %s", item.Variable)
+		}
+	}
+	return nil
 }
 
 // isWord reports whether the value of a SET is one such as ON, which is no expression.
@@ -192,10 +241,10 @@ func (w *walker) declaration(s *scope, d *sqlparser.Declare) error {
 		return w.walk(s, d.Handler.Statement)
 	}
 	for _, name := range d.Variables.Names {
-		if s.variables[name.Lowered()] != nil {
+		if s.named[name.Lowered()] != nil {
 			return code(1331, "42000").New("Duplicate variable: %s", name)
 		}
-		if _, err := w.declare(s, name.String(), d.Variables.VarType); err != nil {
+		if _, err := w.declare(s, name.String(), &d.Variables.VarType); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -44,13 +45,20 @@ func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
 		}
 		next, action = b.transition(st)
 	}
-	switch {
-	case action == txnmode.RefuseWrite:
-		return txn.ErrReadOnly
-	case action == txnmode.Upgrade:
-		return errMustUpgrade
+	if err := obstacleOf(action); err != nil {
+		return err
 	}
 	b.tx.mode = next
+	return nil
+}
+
+func obstacleOf(action txnmode.Action) error {
+	switch action {
+	case txnmode.RefuseWrite:
+		return txn.ErrReadOnly
+	case txnmode.Upgrade:
+		return errMustUpgrade
+	}
 	return nil
 }
 
@@ -158,8 +166,8 @@ func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
 // After a conflict it leaves the transaction as it is, for the whole statement to be run again.
 func (b *boundaries) cross(ctx context.Context, keep bool) (err error) {
 	run, tx := b.run, b.tx
-	if run.inTrigger {
-		return sqlerr.Unsupported.New("A transaction cannot begin or end inside a trigger")
+	if run.enclosed {
+		return ddl.ErrEnclosedCommit
 	} else if run.replaying {
 		return run.fail(errDiverged)
 	} else if err := b.reads.failure(); err != nil {
@@ -240,7 +248,7 @@ func (b *boundaries) setNextInProcedure(ctx context.Context, set *sqlparser.Set)
 			return err
 		}
 	}
-	if b.run.inTrigger {
+	if b.run.enclosed {
 		return errInTransaction
 	}
 	return b.tx.setNext(set)

@@ -132,7 +132,7 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	if elsewhere, moved := err.(*base.Elsewhere); moved {
 		reply.Elsewhere, reply.State.Flags = elsewhere, reply.State.Flags.With(forward.JustLeft, elsewhere.JustLeft)
 	} else if err != nil {
-		reply.Err = sqlerr.Translate(err)
+		reply.Err, reply.State.Flags = sqlerr.Translate(err), reply.State.Flags.With(forward.MustWrite, err == errMustWrite)
 	} else if result != nil {
 		reply.Result, reply.Earlier = result.Wire, result.EarlierWire
 	}

@@ -154,6 +154,9 @@ func (h *definitionHost) Insert(ctx *sql.Context, ast *sqlparser.Insert) (types.
 	if err != nil {
 		return types.OkResult{}, err
 	}
+	if q.CallsWriter {
+		return types.OkResult{}, sqlerr.Code{Number: 1746, State: "HY000"}.New("A stored function cannot write while a table is being created")
+	}
 	err = h.queries.execute(q, env, func() error { return nil })
 	return env.OK, err
 }

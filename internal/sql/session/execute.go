@@ -10,7 +10,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
-	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -43,6 +42,9 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		}
 		return err
 	})
+	if err == errMustWrite {
+		s.retrier.rewind(from)
+	}
 	s.boundaries.check()
 	return result, err
 }
@@ -165,7 +167,7 @@ func isTransient(err error) bool {
 		sqlerr.OutOfMemory.Number, sqlerr.OutOfResources.Number, sqlerr.Suspended.Number:
 		return true
 	}
-	return false
+	return err == errMustWrite
 }
 
 // step runs the request in s.run. If it fails, it leaves no write behind, but for a procedure's earlier statements.
@@ -257,28 +259,27 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output.Buffe
 		return s.queries.explain(ctx, req, ast, out)
 	case *sqlparser.Call:
 		return s.routines.call(ctx, req, ast, out)
-	case *sqlparser.Signal:
+	case *sqlparser.Signal, *parse.GetDiagnostics, *parse.Do, *sqlparser.Set, *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
 		out.Begin(nil, nil)
 		if req.Describe {
 			return nil
 		}
-		_, err := procedure.Call(ctx, s.routines, &sqlparser.ProcedureSpec{Body: ast}, sql.Collation_Default, nil, func() func() { return func() {} })
-		return err
-	case *sqlparser.Set:
-		out.Begin(nil, nil)
-		if req.Describe {
-			return nil
-		}
-		return s.setter.runSet(ctx, req, ast.Exprs)
-	case *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
-		out.Begin(nil, nil)
-		if req.Describe {
-			return nil
-		}
-		s.run.Add(rerun.Touched)
-		return countingNoRows(ctx, s.tx.savepointStatement(ctx, ast))
+		return s.runWithoutRows(ctx, req)
 	}
 	return countingNoRows(ctx, s.admin.administer(ctx, req, out))
+}
+
+func (s *Session) runWithoutRows(ctx *sql.Context, req *request) error {
+	switch ast := req.Statement.AST.(type) {
+	case *sqlparser.Signal, *parse.GetDiagnostics:
+		return s.runByItself(ctx, ast)
+	case *parse.Do:
+		return s.queries.do(ctx, req)
+	case *sqlparser.Set:
+		return s.setter.runSet(ctx, req, ast.Exprs)
+	}
+	s.run.Add(rerun.Touched)
+	return countingNoRows(ctx, s.tx.savepointStatement(ctx, req.Statement.AST))
 }
 
 // countingNoRows returns the outcome of a statement that has no rows to count, and sets ROW_COUNT() if it has succeeded.

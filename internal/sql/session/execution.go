@@ -30,6 +30,7 @@ type execution struct {
 	zone    *zone.Zone // made on first use
 
 	signalled procedure.Signalled
+	functions []*calledFunction
 	retry     *procedureRetry // may be nil, or of an earlier transaction
 
 	standIns map[string]*storage.Database // by folded name
@@ -51,9 +52,10 @@ type frame struct {
 	phase     phase
 	rerun.Effects
 
-	depth     int            // how many routines it is in
-	inTrigger bool           // one of them is a trigger, so nothing may commit
-	counts    forward.Counts // of the step before, in the innermost routine
+	depth    int            // how many routines it is in
+	enclosed bool           // one of them is a trigger or a function, so nothing may commit
+	forWrite bool           // and a write has set that off
+	counts   forward.Counts // of the step before, in the innermost routine
 }
 
 // phase is how far a statement has got.

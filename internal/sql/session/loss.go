@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -92,7 +93,7 @@ func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*
 // eventOf tells a request only as finely as a failed mode needs.
 func (s *Session) eventOf(req *request) txnmode.Event {
 	st := s.prepared.named(req.Statement)
-	if req.Describe || !st.Is(parse.UsesRows|parse.MayCommit|parse.Vouches) {
+	if req.Describe || !st.Is(parse.UsesRows|parse.MayCommit|parse.Vouches) && !bind.HasStoredCall(s.template, st.AST) {
 		return txnmode.Aside
 	}
 	switch ast := st.AST.(type) {

@@ -66,7 +66,7 @@ func (m *statementMeter) noteUse(d *storage.Database) {
 
 func (m *statementMeter) end(req *request, result *Result, err error) {
 	defer func() { m.callMeter, m.run.activity = callMeter{}, nil }() // an idle session must not keep those alive
-	if _, goesOn := err.(*base.Elsewhere); goesOn || req.Describe || req.Statement.AST == nil {
+	if goesOn(err) || req.Describe || req.Statement.AST == nil {
 		return
 	}
 	if _, begins := req.Statement.AST.(*parse.Begin); begins && m.database == nil && err == nil {

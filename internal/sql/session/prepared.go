@@ -111,7 +111,7 @@ func (p *preparedStatements) resolveExecute(req *request, execute *sqlparser.Exe
 	if own := p.access.ConfinedTo(); own != "" && !system.SameName(st.Database(own), own) {
 		return sqlerr.DatabaseDenied.New("A procedure of '%s' cannot execute '%s', which was not prepared in that database", own, execute.Name)
 	}
-	req.Statement, req.Using = st, nil
+	req.Statement, req.Using = p.named(req.Statement), nil
 	for _, name := range execute.VarList {
 		req.Using = append(req.Using, strings.TrimPrefix(name, "@"))
 	}
@@ -131,8 +131,13 @@ func (p *preparedStatements) enter(st *parse.Statement) (leave func()) {
 
 // named returns the statement that an EXECUTE names, if there is one, and otherwise st.
 func (p *preparedStatements) named(st *parse.Statement) *parse.Statement {
-	if execute, ok := st.AST.(*sqlparser.Execute); ok {
-		return cmp.Or(p.vars.Prepared(strings.ToLower(execute.Name)), st)
+	execute, ok := st.AST.(*sqlparser.Execute)
+	if !ok {
+		return st
 	}
-	return st
+	named := cmp.Or(p.vars.Prepared(strings.ToLower(execute.Name)), st)
+	if st.Is(parse.Writes) {
+		return named.AsWrite()
+	}
+	return named
 }

@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -23,6 +22,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/hotrows"
 )
@@ -32,11 +32,10 @@ const maxProcedureDepth = 64
 var (
 	errNoProcedure   = sqlerr.Code{Number: 1305, State: "42000"}
 	errArgumentCount = sqlerr.Code{Number: 1318, State: "42000"}
-	errDynamicSQL    = sqlerr.Code{Number: 1336, State: "0A000"}
 	errNotVariable   = sqlerr.Code{Number: 1414, State: "42000"}
 )
 
-// routineHost calls triggers and procedures, and runs the SQL in their bodies for package procedure.
+// routineHost calls triggers, procedures and functions, and runs the SQL in their bodies for package procedure.
 type routineHost struct {
 	*core
 	tx           *txnManager
@@ -77,7 +76,7 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	if err != nil {
 		return err
 	}
-	if !h.run.inTrigger && !sessionOf(ctx).TakesSeveralResults() && procedure.ReturnsRows(ctx, spec, collation) {
+	if !h.run.enclosed && !sessionOf(ctx).TakesSeveralResults() && procedure.ReturnsRows(ctx, spec, collation) {
 		return sqlerr.SeveralResults.New("PROCEDURE %s.%s can't return a result set to a client that lacks CLIENT_MULTI_RESULTS", d.Name(), stored.Name)
 	}
 	if h.run.depth == 0 && d.Elsewhere() == nil {
@@ -88,11 +87,12 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		defer d.Manager().Begin(txn.Options{ReadOnly: true}).Abort()
 	}
 	result, err := procedure.Call(ctx, h, spec, collation, args, func() (leave func()) {
-		leave = h.enterRoutine(d, stored, false)
+		outer := h.enterRoutine(d, h.settingsOf(stored), false)
+		h.access.EnterProcedure(d.Name())
 		if runsAsDefiner(stored, spec) {
 			h.access.ActAsProcedureDefiner(plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}, h.wasCalled(d)) // until it leaves
 		}
-		return leave
+		return func() { h.leaveRoutine(&outer) }
 	})
 	for i := 0; i < len(args) && err == nil; i++ {
 		if spec.Params[i].Direction != sqlparser.ProcedureParamDirection_In {
@@ -127,7 +127,7 @@ func (h *routineHost) wasCalled(d *storage.Database) func(name string) bool {
 
 // runsAsDefiner is false for text that says neither, which an earlier release stored.
 func runsAsDefiner(stored *catalog.Routine, spec *sqlparser.ProcedureSpec) bool {
-	return stored.Definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner})
+	return stored.Definer != (catalog.Account{}) && parse.CharacteristicsOf(spec.Characteristics).AsDefiner()
 }
 
 func (h *routineHost) arguments(ctx *sql.Context, req *request, ast *sqlparser.Call, spec *sqlparser.ProcedureSpec) (_ []procedure.Variable, err error) {
@@ -138,7 +138,7 @@ func (h *routineHost) arguments(ctx *sql.Context, req *request, ast *sqlparser.C
 		if p.Direction != sqlparser.ProcedureParamDirection_In && variableName(ast.Params[i], req.Locals) == "" {
 			return nil, errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
 		}
-		if args[i], err = h.queries.evaluateVariable(ctx, req, &ast.Params[i], false); err != nil {
+		if args[i], _, err = h.queries.evaluateVariable(ctx, &req.Input, &ast.Params[i], false); err != nil {
 			return nil, err
 		}
 		if err := reserved.Add(ctx, procedure.ChargeFor(args[i].Value)); err != nil {
@@ -156,14 +156,18 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 	case database == "":
 		return nil, nil, nil, sql.ErrNoDatabaseSelected.New()
 	}
-	if err := h.access.AuthorizeCall(ctx, database, name); err != nil {
+	if err := h.access.AuthorizeCall(ctx, database, name, false); err != nil {
 		return nil, nil, nil, err
 	}
 	d, err := h.databases.Open(ctx, database)
+	then := d
+	if asOf := h.queries.planner.AsOf; asOf != nil && err == nil {
+		then, _, err = h.databases.OpenPast(ctx, d, asOf)
+	}
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	stored, err := d.Procedure(ctx, name)
+	stored, err := then.Routine(ctx, parse.ProcedureObject, name)
 	if err != nil || stored == nil {
 		return nil, nil, nil, cmp.Or(err, error(errNoProcedure.New("PROCEDURE %s.%s does not exist", database, name)))
 	}
@@ -185,41 +189,55 @@ func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Tri
 	}
 	info := h.state.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
-	defer h.enterRoutine(d, &t.Routine, true)()
+	outer := h.enterRoutine(d, h.settingsOf(&t.Routine), true)
+	defer h.leaveRoutine(&outer)
+	h.access.EnterTrigger(d.Name(), t.Routine.Definer)
 	if err := h.access.ActAsTriggerDefiner(ctx, t.Table, t.MadeIn, h.wasCalled(d), t.Privileges); err != nil {
 		return err
 	}
-	// A trigger has savepoints of its own, as in MySQL.
-	defer func(outer []*savepoint) { h.tx.savepoints = outer }(h.tx.savepoints)
-	h.tx.savepoints = nil
 	return procedure.Fire(ctx, h, definition.TriggerSpec.Body, t.OfVariables(d.GetCollation(ctx)), columns, old, now)
 }
 
-// enterRoutine makes a routine's database the current one, confines the session to it,
-// and puts in force the settings that the routine was made under.
-func (h *routineHost) enterRoutine(d *storage.Database, routine *catalog.Routine, isTrigger bool) (leave func()) {
-	database, caller := h.state.GetCurrentDatabase(), h.run.frame
+// routineExit is what to put back when a routine returns.
+type routineExit struct {
+	database   string
+	caller     frame
+	scope      privilege.Scope
+	settings   variable.Outer
+	savepoints []*savepoint
+	encloses   bool
+}
+
+func (h *routineHost) settingsOf(routine *catalog.Routine) variable.RoutineSettings {
+	return variable.RoutineSettings{SQLMode: routine.SQLMode, Collation: routine.OfLiterals(h.vars.Collation())}
+}
+
+// enterRoutine makes a routine's database the current one, and puts in force the settings that the routine was made under.
+// The caller sees to its privileges next. A trigger or a function encloses what it runs, and has savepoints of its own, as in MySQL.
+func (h *routineHost) enterRoutine(d *storage.Database, settings variable.RoutineSettings, encloses bool) routineExit {
+	exit := routineExit{h.state.GetCurrentDatabase(), h.run.frame, h.access.Scope(), h.vars.EnterRoutine(settings), h.tx.savepoints, encloses}
 	makeCurrent(h.state, d.Name())
-	var outer privilege.Scope
-	if isTrigger {
-		outer, h.run.inTrigger = h.access.EnterTrigger(d.Name(), routine.Definer), true
-	} else {
-		outer = h.access.EnterProcedure(d.Name())
-	}
 	h.run.depth++
-	restoreSettings := h.vars.EnterRoutine(routine.SQLMode, routine.OfLiterals(h.vars.Collation()))
-	return func() {
-		restoreSettings()
-		makeCurrent(h.state, database)
-		h.access.Restore(outer)
-		h.run.leave(caller)
+	if encloses {
+		h.run.enclosed, h.run.forWrite, h.tx.savepoints = true, h.run.forWrite || h.run.statement.Is(parse.Writes), nil
+	}
+	return exit
+}
+
+func (h *routineHost) leaveRoutine(exit *routineExit) {
+	h.vars.LeaveRoutine(&exit.settings)
+	makeCurrent(h.state, exit.database)
+	h.access.Restore(exit.scope)
+	h.run.leave(exit.caller)
+	if exit.encloses {
+		h.tx.savepoints = exit.savepoints
 	}
 }
 
 // nested runs one step of a routine. Each of a procedure's has its own NOW().
 func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) error {
 	return h.nestedUntimed(ctx, func(ctx *sql.Context) error {
-		if !h.run.inTrigger {
+		if !h.run.enclosed {
 			ctx = ctx.WithContext(ctx.Context)
 			ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mode.Open() && !h.tx.log.lost && !h.run.Has(rerun.Crossed)))
 		}
@@ -239,17 +257,21 @@ func (h *routineHost) nestedUntimed(ctx *sql.Context, step func(*sql.Context) er
 	err := step(ctx)
 	now := h.tx.provisional()
 	h.run.AddIf(now < provisional || h.tx.main != nil && now == hotrows.NoReads, rerun.AskedDurable)
+	h.noteOutcome(err)
+	return err
+}
+
+func (h *routineHost) noteOutcome(err error) {
 	h.run.AddIf(err != nil || h.warnings.Telling(), rerun.Raised)
 	if sqlerr.EndsTransaction(err) {
 		h.run.fatal = err
 	}
-	return err
 }
 
 // transact does the work of one statement of a routine, in the transaction that it belongs to.
-// For a trigger, and for a procedure that one has called, that is the transaction of the write.
+// For a trigger or a function, and for a procedure that one has called, that is the transaction of the statement around it.
 func (h *routineHost) transact(ctx *sql.Context, st *parse.Statement, work func() error) error {
-	if h.run.inTrigger && !st.Is(parse.StandsAlone) {
+	if h.run.enclosed && !st.Is(parse.StandsAlone) {
 		return work()
 	}
 	return h.boundaries.runInProcedure(ctx, st, work)
@@ -258,7 +280,7 @@ func (h *routineHost) transact(ctx *sql.Context, st *parse.Statement, work func(
 // Run implements procedure.Host.
 func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedure.Variables) (procedure.Result, error) {
 	switch parse.WithoutHints(ast).(type) {
-	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Call:
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Call, *parse.Do:
 	default:
 		if h.access.InTrigger() {
 			return procedure.Result{}, sqlerr.Unsupported.New("This statement is not supported inside a trigger")
@@ -286,7 +308,7 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 func (h *routineHost) CleanUp(failure error, handler func()) {
 	run, locks := h.run, h.boundaries.locks
 	lostConflict := isConflict(failure) || sqlerr.Conflict.Is(failure)
-	if !lostConflict || !run.Has(rerun.Irreversible) || run.replaying || run.inTrigger || !locks.HoldsOwnNamed() {
+	if !lostConflict || !run.Has(rerun.Irreversible) || run.replaying || run.enclosed || !locks.HoldsOwnNamed() {
 		return
 	}
 	if run.retry.cures(run.fatal) {
@@ -332,20 +354,28 @@ func (h *routineHost) Hold(ctx *sql.Context, bytes int64) error { return h.memor
 func (h *routineHost) Release(bytes int64) { h.memory.Release(bytes) }
 
 // Evaluate implements procedure.Host.
-func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, toStore bool) (v procedure.Variable, err error) {
+func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, use procedure.Use) (v procedure.Variable, _ procedure.Formula, err error) {
+	var q *planner.Query
 	evaluate := func(ctx *sql.Context) (err error) {
-		v, err = h.queries.evaluateVariable(ctx, &request{Input: planner.Input{Locals: in}}, e, toStore)
+		v, q, err = h.queries.evaluateVariable(ctx, &planner.Input{Locals: in}, e, use.ToStore)
 		return err
 	}
 	if procedure.IsArithmetic(*e, in) { // it needs no transaction
 		defer h.run.leave(h.run.frame)
 		err = h.nestedUntimed(ctx, evaluate)
-		return v, err
+	} else {
+		err = h.nested(ctx, func(ctx *sql.Context) error {
+			return h.transact(ctx, parse.Evaluating(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() error { return evaluate(ctx) })
+		})
 	}
-	err = h.nested(ctx, func(ctx *sql.Context) error {
-		return h.transact(ctx, parse.Evaluating(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() error { return evaluate(ctx) })
-	})
-	return v, err
+	if err != nil || !use.Repeated {
+		return v, nil, err
+	}
+	// All that is enclosed has one transaction, one schema and one NOW().
+	if bound := h.queries.planner.Formula(q, in); bound != nil && (h.run.enclosed || bound.IsPure()) {
+		return v, &formula{bound, h, use.ToStore, procedure.Variable{Type: v.Type, Padding: v.Padding}}, nil
+	}
+	return v, nil, nil
 }
 
 // Set implements procedure.Host.
@@ -388,7 +418,11 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 	if _, flushes := st.AST.(*sqlparser.Flush); flushes || st.Kind == parse.Control || st.Kind == parse.Account {
 		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
 	}
-	if st.Is(parse.Calls) {
+	if h.run.enclosed && st.Is(parse.Writes) { // in case no plan has foreseen it
+		if err := h.tx.admitWriter(); err != nil {
+			return err
+		}
+	} else if st.Is(parse.Calls) {
 		return h.runStatement(ctx, req, out) // each of its statements finds its own transaction, and is undone by itself
 	}
 	return h.transact(ctx, st, func() error {
@@ -404,8 +438,8 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 // allowDynamicSQL comes before a procedure's PREPARE, EXECUTE or DEALLOCATE.
 func (h *routineHost) allowDynamicSQL(st *parse.Statement) error {
 	switch _, executes := st.AST.(*sqlparser.Execute); {
-	case h.run.inTrigger: // whoever set the trigger off would go on to execute, unconfined, whatever it had prepared
-		return errDynamicSQL.New("Dynamic SQL is not allowed in stored function or trigger")
+	case h.run.enclosed: // whoever set the trigger off would go on to execute, unconfined, whatever it had prepared
+		return ddl.ErrEnclosedDynamicSQL
 	case executes && !h.run.replaying && h.tx.mode != txnmode.Snapshot:
 		// No log has the client's PREPAREs, so a replay could find another statement under the name.
 		h.run.Add(rerun.Unrepeatable)

@@ -26,7 +26,7 @@ type procedureRetry struct {
 // NewTransaction implements procedure.Host.
 func (h *routineHost) NewTransaction(ctx *sql.Context) procedure.Transaction {
 	run, tx := h.run, h.tx
-	own := run.Has(rerun.Crossed) && !run.inTrigger && (tx.mode.Open() || !h.vars.Autocommit)
+	own := run.Has(rerun.Crossed) && !run.enclosed && (tx.mode.Open() || !h.vars.Autocommit)
 	if !own || !run.Has(rerun.Irreversible) || run.retry.current() {
 		return nil
 	}

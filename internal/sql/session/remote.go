@@ -117,6 +117,8 @@ func (r *router) takeReply(req *request, reply *forward.Reply) (*Result, error) 
 	case reply.Elsewhere != nil:
 		reply.Elsewhere.JustLeft = reply.State.Flags.Has(forward.JustLeft)
 		return nil, reply.Elsewhere
+	case reply.State.Flags.Has(forward.MustWrite):
+		return nil, errMustWrite
 	case reply.Err != nil:
 		return nil, reply.Err
 	}

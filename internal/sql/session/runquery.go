@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/write"
 )
 
 // queryRunner runs the statements that have a plan, and the few others that return rows.
@@ -33,7 +34,7 @@ type queryRunner struct {
 // planFor plans a SELECT or a write.
 func (r *queryRunner) planFor(ctx *sql.Context, req *request) (*planner.Query, *expr.Env, error) {
 	selectLimit := r.vars.SelectLimit
-	if r.run.depth > 0 {
+	if _, does := req.Statement.AST.(*parse.Do); does || r.run.depth > 0 {
 		selectLimit = -1
 	}
 	q, env, err := r.planner.Plan(ctx, &req.Input, req.Statement.AST, selectLimit)
@@ -89,10 +90,21 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output.Buffe
 	return nil
 }
 
+func (r *queryRunner) do(ctx *sql.Context, req *request) error {
+	q, env, err := r.planFor(ctx, req)
+	if err != nil {
+		return err
+	}
+	return countingNoRows(ctx, r.execute(q, env, func() error { return nil }))
+}
+
 // execute runs a plan, and calls yield for each row of its result.
 func (r *queryRunner) execute(q *planner.Query, env *expr.Env, yield func() error) error {
 	if err := r.enter(q, env); err != nil {
 		return err
+	}
+	if q.CallsWriter {
+		env.Ctx = write.Using(env.Ctx, q.Tables...)
 	}
 	err := q.Program.Run(env, yield)
 	if len(q.RowSources) > 0 { // or SHOW STATUS would count the rows that it lists
@@ -103,6 +115,11 @@ func (r *queryRunner) execute(q *planner.Query, env *expr.Env, yield func() erro
 
 // enter makes the database whose rows a plan uses the transaction's main one.
 func (r *queryRunner) enter(q *planner.Query, env *expr.Env) error {
+	if q.CallsWriter {
+		if err := r.tx.admitWriter(); err != nil {
+			return err
+		}
+	}
 	r.run.phase = executing
 	for _, d := range q.RowSources {
 		if _, err := r.tx.on(d, true); err != nil {
@@ -170,16 +187,16 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 // evaluate returns the value of an expression outside any query, as in SET or IF. If it is to be stored, then in strict
 // mode a bad value is an error.
 func (r *queryRunner) evaluate(ctx *sql.Context, req *request, e *sqlparser.Expr, toStore bool) (any, sql.Type, error) {
-	v, err := r.evaluateVariable(ctx, req, e, toStore)
+	v, _, err := r.evaluateVariable(ctx, &req.Input, e, toStore)
 	return v.Value, v.Type, err
 }
 
 // evaluateVariable is evaluate for a value that a routine's variable may be given.
-func (r *queryRunner) evaluateVariable(ctx *sql.Context, req *request, e *sqlparser.Expr, toStore bool) (v procedure.Variable, err error) {
+func (r *queryRunner) evaluateVariable(ctx *sql.Context, in *planner.Input, e *sqlparser.Expr, toStore bool) (v procedure.Variable, _ *planner.Query, _ error) {
 	r.run.phase = planning
-	q, env, err := r.planner.PlanExpression(ctx, &req.Input, e)
+	q, env, err := r.planner.PlanExpression(ctx, in, e)
 	if err != nil {
-		return v, err
+		return v, nil, err
 	}
 	err = r.execute(q, env, func() error {
 		v.Value = env.Columns[q.Results[0].Value.ID]
@@ -189,13 +206,13 @@ func (r *queryRunner) evaluateVariable(ctx *sql.Context, req *request, e *sqlpar
 		err = expr.StrictError(env)
 	}
 	v.Type, v.Padding = q.Results[0].Value.T, expr.AssignedPadding(q.Results[0].Value)
-	return v, err
+	return v, q, err
 }
 
 // makeLasting fetches a large value that a variable is about to be given. The variable may outlive the transaction, which
-// is all that keeps the blob from being collected. A trigger's variables do not, and a blob that it leaves in NEW need not be read.
+// is all that keeps the blob from being collected. A trigger's or a function's variables do not, and a blob that it leaves in NEW need not be read.
 func (r *queryRunner) makeLasting(ctx *sql.Context, value *any) (err error) {
-	if !r.run.inTrigger {
+	if !r.run.enclosed {
 		*value, err = sql.UnwrapAny(ctx, *value)
 	}
 	return err

@@ -269,9 +269,27 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		s.ClearWarnings()
 	}
 	req.spared = s.continuesWork(req) || req.spared
+	sent, stream := req.Statement, s.tracker.asWait(stream)
+	result, err := s.runGuarded(ctx, req, stream)
+	if err == errMustWrite && !s.process.Forwarded {
+		result, err = s.runAsWrite(ctx, req, sent, stream)
+	}
+	if err != nil && !goesOn(err) {
+		s.noteError(err)
+	}
+	return result, err
+}
+
+// goesOn reports whether the client's node answers an error by sending the statement again.
+func goesOn(err error) bool {
+	_, moved := err.(*base.Elsewhere)
+	return moved || err == errMustWrite
+}
+
+// runGuarded runs a request as a read lock, a dump, held replies and a lost transaction allow.
+func (s *Session) runGuarded(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	if (s.pin != feed.Unpinned || feed.AsksForPin(req.Statement)) && !s.process.Forwarded && !req.Describe {
 		if err := s.applyPin(req); err != nil {
-			s.noteError(err)
 			return nil, err
 		}
 	}
@@ -282,11 +300,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	if s.held.any || req.followedByAnother && !s.dumping() {
 		run = (*Session).runHolding
 	}
-	result, err := run(s, ctx, req, s.tracker.asWait(stream))
-	if _, goesOn := err.(*base.Elsewhere); err != nil && !goesOn {
-		s.noteError(err)
-	}
-	return result, err
+	return run(s, ctx, req, stream)
 }
 
 // runAnywhere runs a request wherever its database is, and sees to it that its error is true of all that it did.
@@ -305,8 +319,7 @@ func (s *Session) runAnywhere(ctx context.Context, req *request, stream func(*Re
 	if sqlerr.Interrupted.Is(err) && s.tx.lastCommit != before && !req.Created {
 		err = sqlerr.Interrupted.New("%s, but what it had committed stays committed, such as the transaction before it", sqlerr.Translate(err).Message)
 	}
-	_, goesOn := err.(*base.Elsewhere) // the node that forwarded it will send it on
-	failed := !goesOn && (sqlerr.EndsTransaction(err) || err != nil && req.Created) && !sqlerr.UnknownOutcome.Is(err)
+	failed := !goesOn(err) && (sqlerr.EndsTransaction(err) || err != nil && req.Created) && !sqlerr.UnknownOutcome.Is(err)
 	if failed && (s.tx.lastCommit != before || req.Created) {
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
 		// given its collation. To run that again would do it twice.

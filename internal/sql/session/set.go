@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
@@ -34,8 +35,6 @@ type setter struct {
 	boundaries *boundaries
 	queries    *queryRunner
 }
-
-var errAutocommitInTrigger = sqlerr.Code{Number: 1445, State: "HY000"}.New("Not allowed to set autocommit from a stored function or trigger")
 
 // runSet works out every value before it assigns any, and assigns all or none, as MySQL does.
 func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.SetVarExprs) error {
@@ -201,8 +200,8 @@ func (st *setter) apply(ctx *sql.Context, x assignment, before *firstValues) (er
 	switch {
 	case x.scope == sqlparser.SetScope_User:
 		err = procedure.Assign(ctx, nil, "@"+x.name, procedure.Variable{Value: x.value, Type: x.t})
-	case x.name == sql.AutoCommitSessionVar && st.run.inTrigger:
-		err = errAutocommitInTrigger
+	case x.name == sql.AutoCommitSessionVar && st.run.enclosed:
+		err = ddl.ErrEnclosedAutocommit
 	default:
 		err = ctx.SetSessionVariable(ctx, x.name, x.value)
 	}

@@ -103,7 +103,7 @@ func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 // advise tells a transaction's scheduler about the running statement.
 func (tx *txnManager) advise(t *dbTxn) {
 	run := tx.run
-	writes := run.inTrigger || run.statement.Is(parse.Writes)
+	writes := run.forWrite || run.statement.Is(parse.Writes)
 	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.Unrepeatable) || tx.log.lost, Holding: tx.handover.unhold != nil})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -143,7 +144,11 @@ func (d *Database) beginImport(ctx *sql.Context, tx *txn.Txn) error {
 	if err != nil {
 		return err
 	}
-	if procedures, err := d.Procedures(ctx); err != nil || len(objects)+len(procedures) > 0 {
+	functions, err := d.Routines(ctx, parse.FunctionObject)
+	if err != nil {
+		return err
+	}
+	if procedures, err := d.Routines(ctx, parse.ProcedureObject); err != nil || len(objects)+len(functions)+len(procedures) > 0 {
 		return cmp.Or[error](err, sqlerr.Unsupported.New("Database '%s' is not empty; import into a new one", d.name))
 	}
 	return cmp.Or(tx.Delete(ctx, catalog.SourcePositionKey), tx.Delete(ctx, catalog.ImporterNoteKey)) // which a copy may have inherited

@@ -7,7 +7,6 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -47,19 +46,6 @@ func (d *Database) FetchCatalog(ctx context.Context) error {
 		return each(tx.Scan(ctx, catalog.Schema, kv.Ascending, txn.Access{}), func([]byte, kv.Value) error { return nil })
 	})
 	return err
-}
-
-// Procedures returns the procedures, in the order of their names in lower case.
-func (d *Database) Procedures(ctx *sql.Context) (all []catalog.Routine, err error) {
-	var listed listing
-	err = d.scan(ctx, catalog.Procedures, func(_ []byte, stored kv.Value) error {
-		if err := listed.add(ctx, stored); err != nil {
-			return err
-		}
-		all = append(all, catalog.Routine{})
-		return row.Failed(ctx, catalog.Decode(stored, &all[len(all)-1]))
-	})
-	return all, err
 }
 
 // DefaultCollation returns the collation of a new table that names none.

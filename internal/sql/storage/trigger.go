@@ -84,10 +84,10 @@ var (
 	errUnparsableProcedure = sqlerr.Code{Number: 1457, State: "HY000"}
 )
 
-// UnparsableProcedure returns the error for a procedure whose stored text the parser has refused.
-func UnparsableProcedure(name string, refusal error) error {
-	return errUnparsableProcedure.New("The stored text of procedure %s does not parse; run DROP PROCEDURE %s, and create it again (%s)",
-		name, quoteName(name), sqlerr.Translate(refusal).Message)
+// UnparsableRoutine returns the error for a procedure or a function whose stored text the parser has refused.
+func UnparsableRoutine(of parse.Object, name string, refusal error) error {
+	return errUnparsableProcedure.New("The stored text of %s %s does not parse; run DROP %s %s, and create it again (%s)",
+		of, name, strings.ToUpper(string(of)), quoteName(name), sqlerr.Translate(refusal).Message)
 }
 
 func parseTrigger(r catalog.Routine) *Trigger {

@@ -144,14 +144,14 @@ func (d *Database) unqualifying(ctx *sql.Context, ancestors []base.DatabaseID, s
 	if err != nil {
 		return nil, err
 	}
-	procedures, err := d.Procedures(ctx)
+	procedures, err := d.Routines(ctx, parse.ProcedureObject)
 	if err != nil {
 		return nil, err
 	}
 	for _, p := range procedures {
 		if st := u.edit(storedCode{catalog.ProcedureKey(p.Name), p.Name, p.Create, p.SQLMode, p.Definer}); st != nil {
 			p.Create = st.Text
-			writes = append(writes, func() error { return d.SetProcedure(ctx, p.Name, &p) })
+			writes = append(writes, func() error { return d.SetRoutine(ctx, parse.ProcedureObject, p.Name, &p) })
 		}
 	}
 	var triggers []catalog.Routine

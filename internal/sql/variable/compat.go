@@ -22,7 +22,7 @@ func (s *Set) ExportToPreviousRelease() {
 
 // Shown returns a system variable as its client is to see it, or nil if that is what GetSystem returns.
 func (s *Set) Shown(name string) (v any) {
-	if s.ofPreviousRelease && s.routine == nil && name == sqlModeName.name {
+	if s.ofPreviousRelease && !s.routine.inForce() && name == sqlModeName.name {
 		v, _ = s.base.GetSessionVariable(s.ctx, name)
 	}
 	return v

@@ -9,33 +9,42 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// routineSettings are the variables that a running trigger or procedure has for itself. They hide the session's,
+// RoutineSettings are the variables that a running trigger or procedure has for itself. They hide the session's,
 // which stay as they are, so nothing that exports the session or runs a statement again has to know of them.
-type routineSettings struct {
-	sqlMode   string
-	collation sql.CollationID // of the connection
+type RoutineSettings struct {
+	SQLMode   string
+	Collation sql.CollationID // of the connection; zero outside any routine
 }
 
-// EnterRoutine puts a trigger's or a procedure's sql_mode and collation_connection in force, until leave is called.
+// Outer is what LeaveRoutine puts back.
+type Outer struct {
+	routine     RoutineSettings
+	selectLimit int64
+}
+
+// EnterRoutine puts a routine's sql_mode and collation_connection in force, until LeaveRoutine is called.
 // Whatever the routine assigns to those two, or to sql_select_limit, ends then as well.
-func (s *Set) EnterRoutine(sqlMode string, collation sql.CollationID) (leave func()) {
-	outer, limit := s.routine, s.SelectLimit
-	s.routine = &routineSettings{sqlMode, collation}
+func (s *Set) EnterRoutine(settings RoutineSettings) Outer {
+	outer := Outer{s.routine, s.SelectLimit}
+	s.routine = settings
 	s.loadDialect()
-	return func() {
-		s.routine = outer
-		if s.SelectLimit != limit {
-			s.Put(System("sql_select_limit"), Value{v: limit})
-		}
-		s.loadDialect()
+	return outer
+}
+
+// LeaveRoutine takes what EnterRoutine returned.
+func (s *Set) LeaveRoutine(outer *Outer) {
+	s.routine = outer.routine
+	if s.SelectLimit != outer.selectLimit {
+		s.Put(System("sql_select_limit"), Value{v: outer.selectLimit})
 	}
+	s.loadDialect()
 }
 
 // MarkRoutine returns a function that gives the running routine's variables the values that they have now.
 func (s *Set) MarkRoutine() (restore func()) {
-	routine, marked := s.routine, *s.routine
+	marked := s.routine
 	return func() {
-		*routine = marked
+		s.routine = marked
 		s.loadDialect()
 	}
 }
@@ -48,22 +57,23 @@ func (s *Set) OfRoutine(x Name) bool {
 
 // Collation returns the value of @@collation_connection.
 func (s *Set) Collation() sql.CollationID {
-	if s.routine != nil {
-		return s.routine.collation
+	if s.routine.inForce() {
+		return s.routine.Collation
 	}
 	return s.collation
 }
 
-// get may be called on nil.
-func (r *routineSettings) get(name string) (value string, ok bool) {
+func (r *RoutineSettings) inForce() bool { return r.Collation != sql.Collation_Unspecified }
+
+func (r *RoutineSettings) get(name string) (value string, ok bool) {
 	switch {
-	case r == nil:
+	case !r.inForce():
 	case strings.EqualFold(name, sql.SqlModeSessionVar):
-		return r.sqlMode, true
+		return r.SQLMode, true
 	case strings.EqualFold(name, "collation_connection"):
-		return r.collation.Name(), true
+		return r.Collation.Name(), true
 	case strings.EqualFold(name, "character_set_connection"):
-		return r.collation.CharacterSet().Name(), true
+		return r.Collation.CharacterSet().Name(), true
 	}
 	return "", false
 }
@@ -76,9 +86,9 @@ func (s *Set) putInRoutine(name string, v any) (err error) {
 	}
 	switch v, _ = s.base.GetSessionVariable(s.ctx, name); name {
 	case "collation_connection": // SET assigns this along with the character set
-		s.routine.collation = s.base.GetCollation()
+		s.routine.Collation = s.base.GetCollation()
 	case "sql_mode":
-		s.routine.sqlMode, _ = v.(string)
+		s.routine.SQLMode, _ = v.(string)
 	}
 	s.loadDialect()
 	return s.base.SetSessionVariable(s.ctx, name, own)
@@ -94,26 +104,26 @@ type dialect struct {
 // dialects are those that have been decoded since a variable of the session changed. A trigger enters its own for every row.
 type dialects struct {
 	own, ofRoutine dialect
-	routine        routineSettings
+	routine        RoutineSettings
 }
 
 // loadDialect puts in force the running routine's, or else the session's.
 func (s *Set) loadDialect() {
 	known := &s.dialects
-	if s.routine == nil {
+	if !s.routine.inForce() {
 		s.dialect = known.own
 		return
 	}
-	if known.routine != *s.routine || known.ofRoutine.TextType == nil {
-		known.routine, known.ofRoutine = *s.routine, s.routine.dialect(known.own.Planning.Value())
+	if known.routine != s.routine || known.ofRoutine.TextType == nil {
+		known.routine, known.ofRoutine = s.routine, s.routine.dialect(known.own.Planning.Value())
 	}
 	s.dialect = known.ofRoutine
 }
 
-func (r routineSettings) dialect(planning string) dialect {
+func (r RoutineSettings) dialect(planning string) dialect {
 	return dialect{
-		Planning: unique.Make(planning + r.sqlMode + "\x00" + r.collation.Name()),
-		Parser:   sql.NewSqlModeFromString(r.sqlMode).ParserOptions(),
-		TextType: types.CreateLongText(r.collation),
+		Planning: unique.Make(planning + r.SQLMode + "\x00" + r.Collation.Name()),
+		Parser:   sql.NewSqlModeFromString(r.SQLMode).ParserOptions(),
+		TextType: types.CreateLongText(r.Collation),
 	}
 }

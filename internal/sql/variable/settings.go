@@ -112,7 +112,7 @@ func (s *Set) load() {
 		sqlMode = sqlmode.FromEarlier(sqlMode)
 		s.sqlMode = sqlMode
 	}
-	s.dialects.own = routineSettings{sqlMode, s.collation}.dialect(string(planning))
+	s.dialects.own = RoutineSettings{sqlMode, s.collation}.dialect(string(planning))
 	s.loadDialect()
 	// Gain: max_execution_time ends a SELECT that runs too long, with error 3024. Not measured.
 	// Off because it is 0 in MySQL, and no one limit suits both lookups and reports.

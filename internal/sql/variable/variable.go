@@ -44,7 +44,7 @@ type Set struct {
 	ctx      *sql.Context
 	onChange func()
 	prepared map[string]*parse.Statement
-	routine  *routineSettings // nil outside a trigger or a procedure
+	routine  RoutineSettings // zero outside any routine
 
 	underHints []map[Name]Value // what the hints of each running statement have replaced, outermost first
 	marks      []map[Name]Value // see Mark

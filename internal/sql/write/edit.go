@@ -156,8 +156,13 @@ func (e *edit) fire(at plan.Moment, old, values sql.Row) error {
 	if err := r.judgeWarnings(); err != nil {
 		return err
 	}
-	inUse := slices.Concat(tablesInUse(r.ctx), r.Targets)
-	err := e.Triggers.Fire(r.ctx.WithContext(context.WithValue(r.ctx.Context, inUseKey{}, inUse)), at, old, values)
+	if r.firing == nil {
+		r.firing = r.ctx
+		for _, t := range r.Targets {
+			r.firing = Using(r.firing, t.Table)
+		}
+	}
+	err := e.Triggers.Fire(r.firing, at, old, values)
 	left := r.takeWarnings()
 	if err != nil && !r.Ignore { // as in MySQL, a trigger that fails the statement leaves its conditions
 		r.keepWarnings(left)
@@ -169,14 +174,18 @@ func (e *edit) fire(at plan.Moment, old, values sql.Row) error {
 
 type inUseKey struct{}
 
-// tablesInUse returns the targets of the statements whose triggers are running.
-func tablesInUse(ctx *sql.Context) []*plan.Target {
-	targets, _ := ctx.Value(inUseKey{}).([]*plan.Target)
-	return targets
+// Using returns a context for a statement's triggers or functions, in which none of its tables can be written.
+func Using(ctx *sql.Context, tables ...plan.Table) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, inUseKey{}, slices.Concat(tablesInUse(ctx), tables)))
+}
+
+func tablesInUse(ctx *sql.Context) []plan.Table {
+	tables, _ := ctx.Value(inUseKey{}).([]plan.Table)
+	return tables
 }
 
 func refuseReentry(ctx *sql.Context, table plan.Table) error {
-	if slices.ContainsFunc(tablesInUse(ctx), func(t *plan.Target) bool { return sameTable(t.Table, table) }) {
+	if slices.ContainsFunc(tablesInUse(ctx), func(t plan.Table) bool { return sameTable(t, table) }) {
 		return sqlerr.TableInUse.New("Can't update table '%s' in stored function/trigger because it is already used "+
 			"by statement which invoked this stored function/trigger.", table.Schema().Name)
 	}

@@ -147,11 +147,14 @@ func readsAll(scan *plan.Scan) bool {
 }
 
 // stagesInteract reports whether applying a row may see what preparing another does, or the reverse:
-// through a trigger, a variable or the order of random numbers.
+// through a trigger, a stored function, a variable or the order of random numbers.
 func (p *Program) stagesInteract() bool {
 	t := p.Targets[0]
 	observes := slices.ContainsFunc(p.Returning, func(c plan.Assignment) bool { return varies(c.Value) }) ||
 		t.Proposed != 0 && slices.ContainsFunc(t.Set, func(set plan.Set) bool { return varies(set.Value) })
+	plan.Walk(p.Write, func(n plan.Node) {
+		observes = observes || slices.ContainsFunc(n.Exprs(), func(e *expr.Expr) bool { return expr.Contains(*e, expr.IsRoutine) })
+	})
 	return t.Triggers != nil || observes && plan.Volatile(p.Write)
 }
 
@@ -171,6 +174,7 @@ type run struct {
 	*Program
 	env    *expr.Env
 	ctx    *sql.Context
+	firing *sql.Context // for its triggers, once one has fired
 	memory Memory
 	yield  func() error
 	left   int64  // how many more rows the Limit allows, if there is one

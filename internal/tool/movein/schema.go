@@ -88,7 +88,7 @@ func (s *source) describe(ctx context.Context, o *object) error {
 		o.create = row[1]
 	case "VIEW":
 		o.create, o.collation = row[1], row[3]
-	case "PROCEDURE", "TRIGGER":
+	case "PROCEDURE", "FUNCTION", "TRIGGER":
 		o.sqlMode, o.create, o.collation = row[1], row[2], row[4]
 	}
 	return nil
@@ -119,8 +119,8 @@ func (m *Move) dropAll(ctx context.Context, objects []object) error {
 func (m *Move) createAll(ctx context.Context, objects []object) (problems Problems, _ error) {
 	refusals := make([]error, len(objects))
 	create := func(ctx context.Context, i int) error {
-		if kind := objects[i].kind; kind == "FUNCTION" || kind == "EVENT" {
-			refusals[i] = errors.New("stored functions and events are not supported")
+		if objects[i].kind == "EVENT" {
+			refusals[i] = errors.New("events are not supported")
 		} else if objects[i].create == "" {
 			refusals[i] = fmt.Errorf("%s may not read its definition", m.source.login.User)
 		} else if refusals[i] = m.define(ctx, objects[i].create, objects[i].settings); isTransient(refusals[i]) || importer.CodeOf(refusals[i]) == 0 {

@@ -1,0 +1,51 @@
+package expr
+
+import "github.com/dolthub/go-mysql-server/sql"
+
+// IsBuiltIn reports whether a scalar function has a name, which is in lower case.
+func (b *Builder) IsBuiltIn(name string) bool { return b.function(name) != nil }
+
+// Routine is a stored function.
+type Routine struct {
+	Name    string // as SQL would spell it, with its database
+	Type    sql.Type
+	Padding Padding
+	Varies  bool // in the statement that calls it: see Traits
+	Run     func(*Arguments) (any, error)
+}
+
+// Call returns a call of the function. It is never Deterministic, so no plan depends on its value.
+func (r Routine) Call(args []Expr) Expr {
+	f := &Function{Name: r.Name, Traits: TakesNull | MayBeNull | ReadsSession}
+	if r.Varies {
+		f.Traits |= Varies
+	}
+	f.Eval = func(a *Arguments) any {
+		v, err := r.Run(a)
+		a.Fail(err)
+		return v
+	}
+	c := apply(f, r.Type, args...)
+	c.level, c.declared = coercible, &r.Padding
+	return c
+}
+
+// IsRoutine reports whether e is itself the call of a stored function.
+func IsRoutine(e Expr) bool {
+	c, ok := e.(*call)
+	return ok && c.declared != nil
+}
+
+// At returns an argument as it is to be assigned to a parameter.
+func (a *Arguments) At(i int) (any, sql.Type, Padding) {
+	return a.values[i], a.call.args[i].Type(), AssignedPadding(a.call.args[i])
+}
+
+// IsQuiet reports whether warnings are unwanted.
+func (env *Env) IsQuiet() bool { return env.quiet }
+
+// Reset readies an Env for another execution. It keeps only the Params, whose values may change.
+func (env *Env) Reset(ctx *sql.Context) {
+	clear(env.state)
+	*env = Env{Ctx: ctx, Params: env.Params, state: env.state}
+}

@@ -1,0 +1,75 @@
+package planner
+
+import (
+	"unique"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/variable"
+)
+
+// Formula is the plan of an expression with no subquery, bound to the variables of one call of a routine.
+// It does not check the schema or the privileges again.
+type Formula struct {
+	query     *Query
+	value     expr.Expr
+	variables []*procedure.Variable // one for each parameter
+	vars      *variable.Set
+	settings  unique.Handle[string]
+	env       expr.Env
+}
+
+// Formula takes what PlanExpression has just returned. It returns nil if that cannot be a Formula.
+func (pl *Planner) Formula(q *Query, in procedure.Variables) *Formula {
+	project, _ := q.Root.(*plan.Project)
+	if project == nil || !q.cached || len(project.Computed) != 1 || project.Computed[0].ID != q.Results[0].Value.ID {
+		return nil
+	}
+	nodes := 0
+	plan.Walk(project, func(plan.Node) { nodes++ })
+	if nodes != 2 { // the other is its one row
+		return nil
+	}
+	f := &Formula{query: q, value: project.Computed[0].Value, vars: pl.Vars, settings: pl.Vars.Planning}
+	for _, local := range q.locals {
+		f.variables = append(f.variables, in.Find(local.qualifier, local.name))
+	}
+	f.env.Params = make([]any, len(f.variables))
+	return f
+}
+
+// IsPure reports whether its value follows from the routine's variables, so that it needs no transaction and no time.
+func (f *Formula) IsPure() bool {
+	mayTakeTodaysDate := func(e expr.Expr) bool { return types.IsTimespan(e.Type()) }
+	return expr.Deterministic(f.value) && !expr.Contains(f.value, mayTakeTodaysDate)
+}
+
+// Holds reports whether the plan is right for the values and the settings that there are now.
+func (f *Formula) Holds(ctx *sql.Context) bool {
+	for i, v := range f.variables {
+		if !f.query.Params[i].Admits(v.Value) {
+			return false
+		}
+	}
+	return f.settings == f.vars.Planning && f.query.suitsVariables(ctx)
+}
+
+// Evaluate follows Holds. In strict mode, it fails on a bad value if the result is to be stored.
+func (f *Formula) Evaluate(ctx *sql.Context, toStore bool) (any, error) {
+	env := &f.env
+	env.Ctx = ctx
+	for i, v := range f.variables {
+		env.Params[i] = v.Value
+	}
+	value, err := f.value.Eval(env)
+	if err == nil && toStore {
+		err = expr.StrictError(env)
+	}
+	clear(env.Params)
+	env.Reset(nil)
+	return value, err
+}

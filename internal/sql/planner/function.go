@@ -1,0 +1,215 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
+)
+
+// StoredFunction is what a plan keeps of a function that it calls.
+type StoredFunction struct {
+	*catalog.Routine
+	In      *storage.Database
+	AsOf    any // the time at which the view that calls it is read, or nil
+	Writes  bool
+	Invoker plan.Definer // that view's definer, or the zero Definer
+}
+
+// FunctionCaller is a session that runs stored functions.
+type FunctionCaller interface {
+	CallFunction(f *StoredFunction, args *expr.Arguments) (any, error)
+}
+
+// Function implements bind.Catalog.
+func (c *resolver) Function(ctx *sql.Context, name bind.Name) (_ *bind.Function, err error) {
+	if c.functions[name] == nil {
+		if c.functions == nil {
+			c.functions = map[bind.Name]*bind.Function{}
+		}
+		c.functions[name], err = c.findFunction(ctx, name)
+	}
+	return c.functions[name], err
+}
+
+func (c *resolver) findFunction(ctx *sql.Context, name bind.Name) (*bind.Function, error) {
+	pl, found := c.planner, &bind.Function{}
+	if !privilege.IsStored(name.Database) {
+		return nil, nil
+	} else if err := pl.Access.AuthorizeCall(ctx, name.Database, name.Table, true); err != nil && !name.Trusted {
+		return nil, err
+	}
+	d, err := pl.Databases.Open(ctx, name.Database)
+	then := d
+	if err == nil && name.AsOf != nil && !c.presentOnly {
+		then, found.Past, err = pl.Databases.OpenPast(ctx, d, name.AsOf)
+	} else if err == nil {
+		err = c.dependOn(ctx, d)
+	}
+	if err == nil {
+		found.Routine, err = then.Routine(ctx, parse.FunctionObject, name.Table)
+	}
+	if err != nil || found.Routine == nil {
+		return nil, err
+	}
+	definition, err := pl.Definition(ctx, found.Create, found.SQLMode)
+	if err != nil {
+		return nil, err
+	}
+	found.Spec = definition.ProcedureSpec
+	if found.Effects, err = pl.effectsOf(ctx, then, found.Spec.Body); err != nil {
+		return nil, err
+	}
+	q, stored := c.query, StoredFunction{Routine: found.Routine, In: d, AsOf: name.AsOf, Writes: found.Effects&bind.Writes != 0}
+	if stored.Writes && then != d {
+		return nil, sqlerr.Unsupported.New("Function %s may write, so a view that calls it cannot be read AS OF a time", found.Name)
+	} else if found.Effects&(bind.ReadsRows|bind.Writes) != 0 && then == d && !slices.Contains(q.RowSources, d) {
+		q.RowSources = append(q.RowSources, d)
+	}
+	q.CallsWriter, q.routineBytes = q.CallsWriter || stored.Writes, q.routineBytes+int64(len(found.Create))
+	found.Runner = stored.runner
+	return found, nil
+}
+
+func (f StoredFunction) runner(invoker plan.Definer) func(*expr.Arguments) (any, error) {
+	f.Invoker = invoker
+	return func(args *expr.Arguments) (any, error) {
+		return args.Env.Ctx.Session.(FunctionCaller).CallFunction(&f, args)
+	}
+}
+
+// effectFinder reads a function's body, and those of all the routines and views that it names. It need
+// not read triggers, which only a write sets off. What does not exist has no effect but an error.
+type effectFinder struct {
+	ctx     *sql.Context
+	effects bind.Effects
+	seen    map[mention]bool
+	unread  []mention
+}
+
+type mention struct {
+	of   parse.Object
+	name string
+}
+
+func (pl *Planner) effectsOf(ctx *sql.Context, d *storage.Database, body sqlparser.Statement) (bind.Effects, error) {
+	f := &effectFinder{ctx: ctx, seen: map[mention]bool{}}
+	for parse.Inspect(body, f.visit); len(f.unread) > 0; f.unread = f.unread[1:] {
+		definition, err := pl.definitionOf(ctx, d, f.unread[0])
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return 0, err
+		}
+		parse.Inspect(definition, f.visit)
+	}
+	return f.effects, nil
+}
+
+// definitionOf returns nil if there is no such view or routine.
+func (pl *Planner) definitionOf(ctx *sql.Context, d *storage.Database, m mention) (*sqlparser.DDL, error) {
+	if m.of == parse.ViewObject {
+		view, err := d.View(ctx, m.name)
+		if view == nil {
+			return nil, err
+		}
+		return pl.Definition(ctx, view.Create, view.SQLMode)
+	}
+	routine, err := d.Routine(ctx, m.of, m.name)
+	if routine == nil {
+		return nil, err
+	}
+	return pl.Definition(ctx, routine.Create, routine.SQLMode)
+}
+
+func (f *effectFinder) follow(of parse.Object, name string) {
+	if m := (mention{of, catalog.Fold(name)}); !f.seen[m] {
+		f.seen[m], f.unread = true, append(f.unread, m)
+	}
+}
+
+func (f *effectFinder) addIf(condition bool, more bind.Effects) {
+	if condition {
+		f.effects |= more
+	}
+}
+
+func (f *effectFinder) visit(node any) {
+	switch node := node.(type) {
+	case sqlparser.Insert, sqlparser.Update, sqlparser.Delete:
+		f.effects |= bind.Writes
+	case parse.Nested:
+		f.addIf(node.Inner.Is(parse.Writes), bind.Writes)
+	case sqlparser.Lock:
+		f.addIf(parse.ForUpdate(node), bind.Writes)
+	case sqlparser.AliasedTableExpr:
+		if table, ok := node.Expr.(sqlparser.TableName); ok && table.Name.String() != "dual" {
+			f.effects |= bind.ReadsRows
+			f.follow(parse.ViewObject, table.Name.String())
+		}
+	case sqlparser.Call:
+		f.addIf(slices.ContainsFunc(node.Params, isSessionVariable), bind.ChangesSession) // for an OUT parameter
+		f.follow(parse.ProcedureObject, node.ProcName.Name.String())
+	case sqlparser.FuncExpr:
+		f.visitCall(&node)
+	case sqlparser.ColName:
+		f.addIf(isSessionVariable(&node), bind.ReadsSession)
+	default:
+		f.addIf(setsSessionVariable(node), bind.ChangesSession)
+	}
+}
+
+func (f *effectFinder) visitCall(call *sqlparser.FuncExpr) {
+	if bind.IsStoredCall(f.ctx, call) {
+		f.follow(parse.FunctionObject, call.Name.String())
+		return
+	}
+	traits := (&expr.Builder{Ctx: f.ctx}).TraitsOf(call.Name.Lowered(), len(call.Exprs))
+	f.addIf(traits&expr.Varies != 0, bind.Varies)
+	f.addIf(traits&expr.ReadsSession != 0, bind.ReadsSession)
+	f.addIf(traits&expr.ActsAsSession != 0, bind.ChangesSession)
+}
+
+func isSessionVariable(e sqlparser.Expr) bool {
+	name, ok := e.(*sqlparser.ColName)
+	return ok && strings.HasPrefix(name.Qualifier.Name.String()+name.Name.String(), "@")
+}
+
+func setsSessionVariable(node any) bool {
+	switch node := node.(type) {
+	case parse.Assign:
+		return true
+	case parse.DiagnosticsItem:
+		return strings.HasPrefix(node.Variable, "@")
+	case sqlparser.Into:
+		return slices.ContainsFunc(node.Variables, func(name sqlparser.ColIdent) bool { return strings.HasPrefix(name.String(), "@") })
+	case sqlparser.SetVarExpr:
+		_, _, isSystems := sql.SystemVariables.GetGlobal(node.Name.Name.Lowered())
+		return isSystems || node.Scope != sqlparser.SetScope_None
+	}
+	return false
+}
+
+// tablesOf lists those that a plan reads or writes.
+func tablesOf(root plan.Node) (tables []plan.Table) {
+	plan.Walk(root, func(n plan.Node) {
+		switch n := n.(type) {
+		case *plan.Scan:
+			tables = append(tables, n.Table)
+		case *plan.Write:
+			for _, target := range n.Targets {
+				tables = append(tables, target.Table)
+			}
+		}
+	})
+	return tables
+}

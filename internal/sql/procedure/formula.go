@@ -1,0 +1,47 @@
+package procedure
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// A Formula is an expression that has been bound to the variables of one call. To evaluate it again takes no
+// search for its plan or its variables, and none of the work of a statement.
+type Formula interface {
+	// Evaluate returns nil and no error, having done nothing, if the expression must be planned again.
+	// Otherwise its result is good until the next evaluation.
+	Evaluate(ctx *sql.Context) (*Variable, error)
+}
+
+// Use says what the value of an expression is for.
+type Use struct {
+	ToStore  bool // in strict mode a bad value is then an error
+	Repeated bool // so a Formula is wanted
+}
+
+// maxFormulas bounds the plans that one call keeps from being collected.
+const maxFormulas = 256
+
+// evaluate returns a value that the caller must take before it evaluates anything else.
+func (c *call) evaluate(s *scope, e *sqlparser.Expr, toStore bool) (_ *Variable, err error) {
+	formula := c.formulas[e]
+	if formula != nil {
+		if v, err := formula.Evaluate(c.ctx); v != nil || err != nil {
+			return v, err
+		}
+	}
+	c.evaluated, formula, err = c.host.Evaluate(c.ctx, e, s, Use{toStore, c.repeats && len(c.formulas) < maxFormulas})
+	if formula != nil {
+		if c.formulas == nil {
+			c.formulas = map[*sqlparser.Expr]Formula{}
+		}
+		c.formulas[e] = formula
+	}
+	return &c.evaluated, err
+}
+
+// take returns the result of an evaluation, and leaves no value there that nobody is charged for.
+func (v *Variable) take() (value any) {
+	value, v.Value = v.Value, nil
+	return value
+}
