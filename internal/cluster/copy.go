@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ import (
 //
 // A node with a copy should not serve by itself either. So a joining node waits until a serving node is its kin, or until
 // every other node is either its kin or excused by placement.Witness. Meanwhile it serves no client and takes no database.
-// A copy may have the original's very address, so an address counts as known only if it shows the landmark that etcd has for it.
+// If no serving node is its kin, etcd decides: the store must have an address that has served, and show the landmark.
 
 // These are in failure timeouts.
 const (
@@ -28,6 +29,8 @@ const (
 	// landmarkLife is how long a landmark stands before any node replaces it, so that more nodes make no more writes to etcd.
 	landmarkLife = 4
 )
+
+const cureForCopy = "if the cluster's nodes are gone for good and this store is to replace theirs, use a new --etcd-prefix"
 
 // needsNoProof lists the proof itself, and what it takes to relieve a node that has lost the store, and so can prove
 // nothing. These carry no data: at worst, a false answer closes a database or causes a takeover.
@@ -90,11 +93,7 @@ func (c *Cluster) landmarkLoop() {
 	var listed, older string
 	life := landmarkLife * c.cfg.FailureTimeout
 	for clock.Sleep(c.running, life+rand.N(life)) == nil {
-		own := c.env.Landmark()
-		now, err := c.Directory.Landmark(c.running)
-		if err != nil {
-			continue
-		}
+		own, now := c.env.Landmark(), c.Directory.Landmark()
 		if now == "" {
 			older = ""
 		} else if now != listed && listed != "" { // another node has seen to it
@@ -107,21 +106,7 @@ func (c *Cluster) landmarkLoop() {
 	}
 }
 
-// storeWitnesses returns the directory's, for a node that has looked for the landmark.
-func (c *Cluster) storeWitnesses(ctx context.Context) []placement.Witness {
-	all := c.Directory.Witnesses()
-	if len(all) == 0 {
-		return nil
-	}
-	if landmark, err := c.Directory.Landmark(ctx); err != nil || landmark != "" && !c.env.FindsLandmark(ctx, landmark) {
-		for i := range all {
-			all[i].Joiner = placement.NewAddress
-		}
-	}
-	return all
-}
-
-// checkNotCopy returns when this node may join, or has proved to have a different store from another node.
+// checkNotCopy returns when this node may join, or is refused for its store.
 func (c *Cluster) checkNotCopy(ctx context.Context) error {
 	complain := time.Now().Add(proofPatience * c.cfg.FailureTimeout)
 	for {
@@ -131,8 +116,7 @@ func (c *Cluster) checkNotCopy(ctx context.Context) error {
 		}
 		if time.Now().After(complain) {
 			complain = time.Now().Add(time.Minute)
-			c.log.Warn("waiting for a node to confirm that --store is the cluster's, and not a copy; "+
-				"if the cluster's nodes are gone for good, use a new --etcd-prefix", "node", awaited.Address())
+			c.log.Error("not serving, since --store may be a copy of the cluster's; "+cureForCopy, "waiting_for", awaited)
 		}
 		if err := clock.Sleep(ctx, c.cfg.FailureTimeout/2); err != nil {
 			return err
@@ -140,13 +124,18 @@ func (c *Cluster) checkNotCopy(ctx context.Context) error {
 	}
 }
 
-// compareStores asks the other nodes in turn. It returns one that is still awaited, if any.
-func (c *Cluster) compareStores(ctx context.Context) (awaited rpc.ID, _ error) {
-	unproved := c.Directory.OtherStoreAddresses() // first, since nodes that start beside this one add theirs meanwhile
-	for _, w := range c.storeWitnesses(ctx) {
+// compareStores asks the other nodes in turn, and then etcd. It says what is still awaited, if anything.
+func (c *Cluster) compareStores(ctx context.Context) (awaited string, _ error) {
+	address, landmark := c.Directory.StoreAddress(c.cfg.Self.StoreAddress), c.Directory.Landmark()
+	hasServed := address != placement.NewAddress
+	older := landmark != "" && !c.env.FindsLandmark(ctx, landmark)
+	if older {
+		address = placement.NewAddress
+	}
+	for _, w := range c.Directory.Witnesses() {
 		health, _ := c.Peers.Check(ctx, w.ID)
 		if health == rpc.Alive {
-			if err := c.proveBriefly(ctx, w.ID); errors.Is(err, ErrWrongStore) && awaited == "" && !w.Excused(health) {
+			if err := c.proveBriefly(ctx, w.ID); errors.Is(err, ErrWrongStore) && awaited == "" && !w.Excused(address, health) {
 				return "", err // or two nodes that are starting would wait for each other
 			}
 		}
@@ -156,13 +145,17 @@ func (c *Cluster) compareStores(ctx context.Context) (awaited rpc.ID, _ error) {
 		case same && !w.Starting: // one that is starting may yet be refused itself, so its word is not enough
 			return "", nil
 		case same:
-			delete(unproved, w.StoreAddress)
-		case !w.Excused(health):
-			awaited = w.ID
+			hasServed = hasServed || c.Directory.StoreAddress(w.StoreAddress) == placement.KnownAddress
+		case !w.Excused(address, health):
+			awaited = "the node at " + w.ID.Address()
 		}
 	}
-	if awaited == "" && ctx.Err() == nil {
-		c.Directory.ForgetStoreAddresses(ctx, unproved) // nothing shows that they lead to this store
+	switch {
+	case awaited != "":
+	case !hasServed:
+		return "", fmt.Errorf("%w: etcd shows that the cluster has never used this --store and endpoint, and no node is left to compare it with; %s", ErrWrongStore, cureForCopy)
+	case older: // a 404 may be stale, so it is never a reason to give up
+		awaited = "the store to show " + landmark
 	}
 	return awaited, ctx.Err()
 }

@@ -3,8 +3,8 @@ package cluster_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -151,15 +151,26 @@ func TestACopyIsOustedWhenSilentMembersReturn(t *testing.T) {
 	}
 }
 
-func TestACopyReplacesAClusterThatHasEnded(t *testing.T) {
-	r := newRig(t, nil)
+// end makes it seem that every node's process has died.
+func (r *rig) end() {
 	for _, m := range r.nodes {
 		m.toEtcd.Reject() // so that it stays in the roster
 	}
 	for _, m := range r.nodes {
 		m.inbound.Reject()
 	}
-	r.edit = func(cfg *server.Config) { cfg.Bucket = elsewhere{r.backup()} }
+	eventually(r.t, "etcd has struck them off", func() bool { return len(r.inEtcd("/varve/nodes/")) == 0 })
+}
+
+func TestACopyReplacesAClusterThatHasEndedOnlyUnderANewPrefix(t *testing.T) {
+	r := newRig(t, nil)
+	r.end()
+	copied := elsewhere{r.backup()}
+	r.edit = func(cfg *server.Config) { cfg.Bucket = copied }
+	if err := r.start("refused", "secret"); !errors.Is(err, cluster.ErrWrongStore) || !strings.Contains(err.Error(), "use a new --etcd-prefix") {
+		t.Fatalf("under the old prefix, its start gave %v", err)
+	}
+	r.edit = func(cfg *server.Config) { cfg.Bucket, cfg.Cluster.Etcd.Prefix = copied, "/restored" }
 	if err := r.start("restored", "secret"); err != nil {
 		t.Fatal(err)
 	}
@@ -229,78 +240,28 @@ func TestASoundNodeStartsBesideOneThatIsAboutToBeRefused(t *testing.T) {
 	}
 }
 
-// at is a bucket with an address of its own. It calls challenged, unless that is nil, before its node compares stores.
-type at struct {
-	objstore.Bucket
-	address    string
-	challenged func()
-}
-
-func (b at) Address() string { return b.address }
-
-func (b at) Create(ctx context.Context, name string, data []byte) error {
-	if b.challenged != nil && isChallenge(name, data) {
-		b.challenged()
-	}
-	return b.Bucket.Create(ctx, name, data)
-}
-
-func TestNodesThatStartTogetherKeepEachOthersAddresses(t *testing.T) {
-	const quick, slow = "z", "y" // by its name, z is the home of the system database, and so can start without y
+func TestEveryAddressThatHasServedCanRestartTheCluster(t *testing.T) {
 	r := newRig(t, nil)
-	r.silence()
-	old := maps.Clone(r.nodes)
-	var bothHaveAsked sync.WaitGroup
-	bothHaveAsked.Add(2)
-	quickHasAsked, slowHasAsked, quickServes := sync.OnceFunc(bothHaveAsked.Done), sync.OnceFunc(bothHaveAsked.Done), make(chan struct{})
-	holdQuick := func() { // or its contest might spare the other the need for one
-		quickHasAsked()
-		bothHaveAsked.Wait()
-	}
-	holdSlow := func() {
-		slowHasAsked()
-		<-quickServes
-	}
-	buckets := map[string]at{
-		quick:   {r.store.Bucket(quick), "zone 1", holdQuick},
-		slow:    {r.store.Bucket(slow), "zone 2", holdSlow},
-		"again": {r.store.Bucket("again"), "zone 1", nil},
-	}
-	r.edit = func(cfg *server.Config) {
-		cfg.Bucket = buckets[cfg.Cluster.Name]
-		if cfg.Cluster.Name != "again" {
-			withLongFailureTimeout(cfg) // which is how long a contest holds up its round
-		}
-	}
-	outcomes := make(chan error, 2)
-	for _, name := range []string{quick, slow} {
-		go func() { outcomes <- r.start(name, "secret") }()
-	}
-	bothHaveAsked.Wait()
-	for name, m := range old {
-		r.store.SetOutage(name, simstore.Refuse)
-		m.inbound.Reject()
-	}
-	first := <-outcomes
-	time.Sleep(time.Second) // for its address to reach etcd
-	close(quickServes)
-	if err := errors.Join(first, <-outcomes); err != nil {
+	moved := func(cfg *server.Config) { cfg.Bucket = elsewhere{cfg.Bucket} }
+	r.edit = moved
+	if err := r.start("x", "secret"); err != nil {
 		t.Fatal(err)
 	}
-	time.Sleep(time.Second) // and the other's
-
-	for _, name := range []string{quick, slow} { // they lose power
-		r.store.SetOutage(name, simstore.Refuse)
-		r.nodes[name].inbound.Cut()
-		r.nodes[name].toEtcd.Cut()
-	}
-	go func() { outcomes <- r.start("again", "secret") }()
-	select {
-	case err := <-outcomes:
-		if err != nil {
-			t.Error(err)
+	eventually(t, "etcd has both addresses", func() bool { return len(r.inEtcd("/varve/stores/")) == 2 })
+	running := []string{"a", "b", "c", "x"}
+	for i, edit := range []func(*server.Config){func(*server.Config) {}, moved} {
+		for _, name := range running { // they lose power
+			r.store.SetOutage(name, simstore.Refuse)
+			r.nodes[name].inbound.Cut()
+			r.nodes[name].toEtcd.Cut()
 		}
-	case <-time.After(20 * failureTimeout):
-		t.Error("a node waits for silent members, though one of them has served by its address")
+		name := fmt.Sprint("again", i)
+		running = []string{name}
+		r.edit = edit
+		if err := r.start(name, "secret"); err != nil {
+			t.Fatal(err)
+		}
+		reader := r.dial(name, "root@/")
+		eventually(t, "it serves", func() bool { return reader.run("select * from d.t") == "(1 10)" })
 	}
 }

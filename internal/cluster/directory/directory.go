@@ -7,6 +7,7 @@
 //	PREFIX/replicas/ID    the nodes that answer its reads, while it is open
 //	PREFIX/roster/NAME    placement.Node, until that node stops in good order or is removed
 //	PREFIX/stores/HASH    nothing: a node has served the store by the address with that hash
+//	PREFIX/landmark       the name and nonce of a recent manifest, which an older copy of the store lacks
 //
 // All of it is advice. While etcd is away the copy stays as it was, and if etcd
 // comes back empty, each node enters itself and its databases again.
@@ -86,6 +87,7 @@ type Directory struct {
 	numbers   map[uint32]rpc.ID
 	roster    map[string]placement.Node // by name
 	addresses map[string]bool           // of the store
+	landmark  string
 	revision  int64
 	advanced  chan struct{} // closed and replaced when revision changes
 }

@@ -29,9 +29,8 @@ func (d *Directory) enrol(ctx context.Context, client *clientv3.Client) error {
 		return nil
 	}
 	d.enrolled = &self
-	enter, address := clientv3.OpPut(d.rosterKeyOf(self.Name), encode(self)), d.storeKey()
-	_, err := client.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(address), "=", 0)).
-		Then(enter, clientv3.OpPut(address, noLandmark)).Else(enter).Commit()
+	enter := clientv3.OpPut(d.rosterKeyOf(self.Name), encode(self))
+	_, err := client.Txn(ctx).Then(enter, clientv3.OpPut(d.cfg.Prefix+storesKey+self.StoreAddress, "served")).Commit()
 	return err
 }
 

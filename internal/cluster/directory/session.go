@@ -202,7 +202,7 @@ func (d *Directory) load(ctx context.Context, client *clientv3.Client) (revision
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.view, d.numbers, d.roster = placement.NewView(), map[uint32]rpc.ID{}, map[string]placement.Node{}
-	d.addresses = map[string]bool{}
+	d.addresses, d.landmark = map[string]bool{}, ""
 	for _, kv := range response.Kvs {
 		d.setLocked(string(kv.Key), kv.Value)
 	}
@@ -232,7 +232,9 @@ func (d *Directory) setLocked(key string, value []byte) {
 	if d.setRosterLocked(key, value) || d.setDemandLocked(key, value) || d.setReplicasLocked(key, value) {
 		return
 	}
-	if address, ok := strings.CutPrefix(key, storesKey); ok {
+	if key == landmarkKey {
+		d.landmark = string(value)
+	} else if address, ok := strings.CutPrefix(key, storesKey); ok {
 		d.addresses[address] = true
 		if len(value) == 0 {
 			delete(d.addresses, address)

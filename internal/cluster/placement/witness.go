@@ -16,23 +16,21 @@ type Witness struct {
 	Node
 	// Absent means that it has served, and has lost touch with etcd without stopping in good order.
 	Absent bool
-	// Joiner is the joining node's Address.
-	Joiner Address
 }
 
-// Excused reports whether the joining node may go on without this witness, which has not compared stores with it.
+// Excused reports whether the joining node need not wait for this witness, which has not compared stores with it.
 //
 // A node that is silent may be paused, and come back, or may have lost power for good. So a new
 // address waits for it, and a known one does not, since that node may have to take over from it.
-func (w Witness) Excused(health rpc.Health) bool {
+func (w Witness) Excused(joiner Address, health rpc.Health) bool {
 	switch {
 	case health == rpc.Gone:
 		return true
-	case w.Joiner == KnownAddress:
+	case joiner == KnownAddress:
 		return health != rpc.Alive || w.Starting // one that is starting cannot yet say that it has lost the store
 	case !w.Absent: // if it has died, it is absent within seconds
 		return false
-	case w.Joiner == NoAddresses:
+	case joiner == NoAddresses:
 		return health.Down()
 	}
 	return health == rpc.Refusing
