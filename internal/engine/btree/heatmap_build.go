@@ -22,7 +22,7 @@ func (t Tree) BuildHeatMap(ctx context.Context, plain bool) (HeatMap, error) {
 // Survey is BuildHeatMap, and also visits in key order what the cache has of the tree. It gives
 // a row the page in which a lookup would now look for it. The cached row may be of another.
 func (t Tree) Survey(ctx context.Context, plain bool, visit func(pack.Item, cache.Heat)) (HeatMap, error) {
-	s := surveyor{Tree: t, reader: t.pages.NewReader(nil), heatMap: HeatMap{plain: plain}, visit: visit}
+	s := surveyor{Tree: t, reader: t.pages.NewReader(nil), heatMap: HeatMap{plain: plain}, visit: visit, above: map[uint32]bool{}}
 	if t.root.IsZero() {
 		return s.heatMap, nil
 	}
@@ -33,7 +33,9 @@ func (t Tree) Survey(ctx context.Context, plain bool, visit func(pack.Item, cach
 	}
 	err := s.subtree(ctx, subtreeAt{t.root, kv.Span{}}, rows)
 	for _, r := range rows {
-		s.heatMap.add(rowStep, s.keyOf(r), stepHeat(r.heat))
+		if r.live { // or the cache would carry a deleted key into every later map
+			s.heatMap.add(rowStep, s.keyOf(r), stepHeat(r.heat))
+		}
 	}
 	return s.heatMap, cmp.Or(err, ctx.Err())
 }
@@ -48,16 +50,19 @@ type surveyor struct {
 	Tree
 	reader  *pack.Reader
 	turn    base.Yielder
-	keys    []byte // of all the rows, which spares millions of allocations
+	keys    []byte          // of all the rows, which spares millions of allocations
+	above   map[uint32]bool // the checksums of the delta pages above the subtree that is being surveyed
 	heatMap HeatMap
 	visit   func(pack.Item, cache.Heat)
 }
 
 type cachedRow struct {
-	offset  uint32 // in surveyor.keys
+	in      [2]uint32 // the checksums of pages that have it
+	offset  uint32    // in surveyor.keys
 	length  uint16
 	heat    cache.Heat
 	visited bool
+	live    bool // the tree has one of its pages
 }
 
 func (s *surveyor) keyOf(r cachedRow) []byte { return s.keys[r.offset:][:r.length] }
@@ -66,10 +71,10 @@ func (s *surveyor) keyOf(r cachedRow) []byte { return s.keys[r.offset:][:r.lengt
 // those that the disk wrote last, among which are all that have lately been used.
 func (s *surveyor) listRows(ctx context.Context) (rows []cachedRow) {
 	const rowBytes, workBytes = 8, 256
-	s.pages.EachRow(ctx, func(key []byte, heat cache.Heat) bool {
+	s.pages.EachRow(ctx, func(key []byte, in [2]uint32, heat cache.Heat) bool {
 		s.turn.Spend(ctx, workBytes)
 		if heat != cache.Cold {
-			rows, s.keys = append(rows, cachedRow{offset: uint32(len(s.keys)), length: uint16(len(key)), heat: heat}), append(s.keys, key...)
+			rows, s.keys = append(rows, cachedRow{in: in, offset: uint32(len(s.keys)), length: uint16(len(key)), heat: heat}), append(s.keys, key...)
 		}
 		return len(s.keys)+rowBytes*len(rows) < maxHeatMapBytes
 	})
@@ -111,6 +116,8 @@ func (s *surveyor) subtree(ctx context.Context, at subtreeAt, rows []cachedRow) 
 	deltas, err := s.deltas(n)
 	for _, delta := range deltas {
 		s.note(pack.LeafItem, delta, s.pages.Heat(delta.Page))
+		s.above[uint32(delta.Page.Sum)] = true
+		defer delete(s.above, uint32(delta.Page.Sum))
 	}
 	for i := 0; i < n.Len() && err == nil; i++ {
 		below, m, own := subtreeAt{span: n.bounds(at.span, i)}, marks(nil), 0
@@ -132,7 +139,9 @@ func (s *surveyor) leaf(at subtreeAt, rows []cachedRow) {
 	if filter := s.note(pack.FilterItem, at.root, s.pages.FilterHeat(at.root.Page)); filter != cache.Cold && !s.heatMap.plain {
 		s.heatMap.add(filterStep, at.span.Start, stepHeat(filter))
 	}
+	onPath := func(sum uint32) bool { return sum == uint32(at.root.Page.Sum) || s.above[sum] }
 	for i := range rows {
+		rows[i].live = slices.ContainsFunc(rows[i].in[:], onPath)
 		s.noteRow(&rows[i], at.root)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/engine/page"
 )
@@ -153,6 +154,29 @@ func TestWarmingBringsRowsAndFilters(t *testing.T) {
 		for c := plain.cursor(); c.more; c.advance() {
 			if c.nextKind != runStep || storedHeats[c.nextHeat] > 3 {
 				f.Fatalf("a plain map has a step of kind %d and heat %d", c.nextKind, c.nextHeat)
+			}
+		}
+	})
+}
+
+func TestAHeatMapLeavesOutCachedRowsThatHaveBeenDeleted(t *testing.T) {
+	run(t, func(f *fixture) {
+		f.apply(puts(0, 4000, 2, "a"))
+		f.chill()
+		f.must(f.Prefetch(ctx, [][]byte{key(1000), key(2000), key(3000), key(3500)}))
+		f.apply(puts(3000, 3001, 1, "b"))
+		f.apply(kv.Batch{Clears: []kv.Span{span(500, 1500)}, Writes: []kv.Write{{Key: key(2000)}}})
+		m, err := f.BuildHeatMap(ctx, false)
+		f.must(err)
+		var got []byte
+		for _, heat := range []cache.Heat{cache.Warm, cache.Reused, cache.Hot} {
+			for key := range m.rows(heat) {
+				got = append(got, key...)
+			}
+		}
+		for i, want := range map[int]bool{1000: false, 2000: false, 3000: true, 3500: true} {
+			if bytes.Contains(got, key(i)) != want {
+				f.Errorf("key %d is in the map: %v", i, !want)
 			}
 		}
 	})

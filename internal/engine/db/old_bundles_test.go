@@ -52,3 +52,26 @@ func TestNoBundleKeepsDroppedRowsBeyondTheRetention(t *testing.T) {
 		})
 	}
 }
+
+func TestNoHeatMapOrUnlistedBundleOutlastsTheRetention(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.leaveHot()
+		d := awaitWarm(w.open("a", db.Options{}))
+		unlisted := d.Manifest().Heat.ID
+		unlisted.Number += 1000
+		w.must(d.Log().Store.Create(w.Context(), layout.Bundle(w.id, unlisted), row(0), nil))
+		w.commit(d, kv.Batch{Clears: []kv.Span{{}}})
+		w.must(d.Checkpoint(w.Context()))
+
+		collector := gc.New(w.env("a"), w.id)
+		time.Sleep(70 * time.Minute)
+		_, err := collector.Round(w.Context(), d, gc.Policy{Retention: time.Hour, Open: func(context.Context) (*db.DB, error) { return d, nil }})
+		w.must(err)
+		time.Sleep(30 * time.Second) // for listings to catch up
+		if kept := w.stored("heat"); len(kept) > 0 {
+			w.Errorf("these are kept: %v", kept)
+		}
+		w.must(d.Close(w.Context()))
+		awaitWarm(w.open("b", db.Options{}))
+	})
+}

@@ -1,6 +1,7 @@
 package db
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -48,7 +49,7 @@ func warm(ctx context.Context, store *objstore.Client, c *cache.Cache, pages *pa
 		return err
 	})
 	if errors.Is(err, objstore.ErrNotFound) {
-		return bundles, nil // replaced since; it is only advice
+		return bundles, nil // replaced since, or expired; it is only advice
 	} else if err != nil {
 		return bundles, err
 	}
@@ -93,7 +94,7 @@ type warmer struct {
 	handovers   chan chan error        // requests for PrepareHandover. One that is waiting cuts bundling short.
 	warm        atomic.Bool            // what the heat map named has been loaded
 	loadedBytes atomic.Int64           // of that, so far
-	expired     atomic.Pointer[string] // the last bundle that the collector has deleted
+	expired     atomic.Pointer[string] // the last map or bundle that the collector has deleted
 
 	// These belong to run.
 	bundles    *bundle.Set
@@ -110,8 +111,8 @@ func (d *DB) IsWarming() bool {
 	return !d.warmer.warm.Load() && d.chain.Current().Heat != manifest.HeatRef{}
 }
 
-// ForgetBundles says that the collector has deleted the bundles up to a name.
-func (d *DB) ForgetBundles(through string) { d.warmer.expired.Store(&through) }
+// ForgetHeat says that the collector has deleted the heat maps and bundles up to a name.
+func (d *DB) ForgetHeat(through string) { d.warmer.expired.Store(&through) }
 
 // run warms the cache, and only then starts to record what is in it, so
 // that a cold cache does not replace a good map with a poor one.
@@ -179,9 +180,6 @@ func (w *warmer) pause() time.Duration {
 
 // survey maps the cache, and spends up to a limit on bundling what is new in it.
 func (w *warmer) survey(ctx context.Context, t btree.Tree, limit time.Duration) (btree.HeatMap, error) {
-	if through := w.expired.Swap(nil); through != nil {
-		w.bundles.Forget(*through)
-	}
 	start, survey := time.Now(), w.bundles.Survey()
 	heat, err := t.Survey(ctx, !w.mayWrite(clusterversion.HeatMapRows), survey.Add)
 	w.surveyTook = time.Since(start)
@@ -204,13 +202,15 @@ func (w *warmer) saveHeat(bundleLimit time.Duration) error {
 	if m.Checkpoint.Data.Level == 0 {
 		return nil // one read warms it
 	}
+	expired := *cmp.Or(w.expired.Load(), new(string))
+	w.bundles.Forget(expired)
 	heat, err := w.survey(ctx, btree.Open(w.pages, m.Checkpoint.Data), bundleLimit)
 	if err != nil {
 		return err
 	}
 	data := w.bundles.EncodeMap(heat)
 	ref := manifest.HeatRef{ID: w.newID(), Sum: codec.Sum(data)}
-	if ref.Sum == m.Heat.Sum {
+	if ref.Sum == m.Heat.Sum && layout.Heat(m.DB, m.Heat.ID) > expired {
 		return nil
 	}
 	name := layout.Heat(m.DB, ref.ID)

@@ -132,7 +132,7 @@ func carryOut(ctx context.Context, d *db.DB, maintenance db.Maintenance, recorde
 	if err := clock.Sleep(ctx, p.Grace); err != nil {
 		return err
 	}
-	if err := expireBundles(ctx, d, t.Manifest, p, r); err != nil {
+	if err := expireHeat(ctx, d, t.Manifest, p, r); err != nil {
 		return err
 	}
 	b := bin{log: d.Log(), policy: p, report: r}

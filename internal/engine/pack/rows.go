@@ -112,13 +112,14 @@ func (s *Store) carryRows(ptr Pointer, p page.Page) (carried bool) {
 }
 
 // EachRow visits the keys of the cached rows, those in memory first, until visit returns false. It must not keep a key.
-func (s *Store) EachRow(ctx context.Context, visit func(key []byte, heat cache.Heat) bool) {
+// Each comes with the low halves of the checksums of the pages that are known to have the row.
+func (s *Store) EachRow(ctx context.Context, visit func(key []byte, in [2]uint32, heat cache.Heat) bool) {
 	if !s.cachesRows.Load() {
 		return
 	}
 	isRow := func(key cache.Key) bool { return key.Object.Epoch == 0 }
 	s.cache.EachDerived(ctx, s.lineage.DB, isRow, func(heat cache.Heat, data []byte) bool {
 		row, ok := decodeRow(data)
-		return !ok || visit(row.Key, heat)
+		return !ok || visit(row.Key, [2]uint32{uint32(row.newer), uint32(row.older)}, heat)
 	})
 }
