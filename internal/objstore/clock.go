@@ -40,7 +40,7 @@ func (c *Client) SyncClock(ctx context.Context, d time.Duration) error {
 			c.clock.Extend(syncGrace)
 			return nil
 		}
-		if err := c.askTime(ctx); err != nil {
+		if err := c.AskTime(ctx); err != nil {
 			return err
 		}
 	}
@@ -79,10 +79,11 @@ func (c *Client) askDuringTrial(ctx context.Context, pause bool) error {
 			return err
 		}
 	}
-	return c.askTime(ctx)
+	return c.AskTime(ctx)
 }
 
-func (c *Client) askTime(ctx context.Context) error {
+// AskTime has the clock hear one more date.
+func (c *Client) AskTime(ctx context.Context) error {
 	_, err := c.Peek(AsHint(WithPriority(ctx, PriorityLog)), clockName, Range{}, nil)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRejected) { // a rejection, too, is a reply with a date
 		return nil

@@ -366,8 +366,8 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 		date = date.Add(-old.lead)
 	}
 	reply := estimateFrom(date.Round(0), sent, now)
-	if old != nil && reply.offsetFrom(wall).least+old.lead-leastTolerance > c.ntp.lowest {
-		c.audit.leapt = now
+	if old != nil {
+		c.audit.noteDate(reply.offsetFrom(wall.Add(-old.lead)), c.ntp.lowest, now)
 	}
 	differs := c.rival.contradicts(reply)
 	next, accepted := c.reviseLocked(old, reply, wall)

@@ -45,6 +45,37 @@ type audit struct {
 	// proved is the time up to which no correction can reach back. It is zero while NTP does not keep the clock.
 	proved reading
 	leapt  Instant // when a date was last ahead of earlier ones
+	// highest is how far such dates have been ahead of the machine, and rose is when that last grew.
+	highest time.Duration
+	rose    Instant
+}
+
+// noteDate takes in a reply's lead over the machine, and the least upper bound of earlier ones. A store's
+// servers may differ by a date's resolution, so highest falls only by more, or it would rise again without end.
+func (a *audit) noteDate(lead offset, lowest time.Duration, now Instant) {
+	a.highest = max(0, min(a.highest, lead.most+dateResolution))
+	if lead.least-leastTolerance > lowest {
+		a.leapt = now
+		if lead.least-leastTolerance > a.highest {
+			a.highest, a.rose = lead.least, now
+		}
+	}
+}
+
+// AwaitsNTP reports whether the dates have leapt ahead of a clock that NTP keeps, and since what time no sample has ruled a freeze out.
+func (c *Checked) AwaitsNTP() (since time.Time, _ bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reviewLocked()
+	proved := c.audit.proved
+	return proved.wall, !proved.wall.IsZero() && c.audit.rose > proved.at
+}
+
+// BorneOut returns the last time of day that a quick reply has borne out. Slow ones may have hidden a freeze since.
+func (c *Checked) BorneOut() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sure
 }
 
 // auditLocked leaves the time since NTP's last samples in doubt if NTP has found the clock behind.

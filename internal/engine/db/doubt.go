@@ -196,15 +196,11 @@ func (t *tenure) awaitDates(d time.Duration) {
 // A commit's own time passes. It names that commit, whenever it was made, so no doubt puts any state out of reach.
 func (d *DB) checkDoubts(ctx context.Context, r history.Route) error {
 	at := r.Log.Until
-	if slices.ContainsFunc(d.doubts(d.chain.Current()), func(doubt manifest.Doubt) bool { return doubt.Open() && doubt.Covers(at) }) {
-		if err := d.env.Store.SettleClock(ctx); err != nil {
-			return notCommitted(fmt.Errorf("%w: waiting for the store to confirm its time: %w", ErrClockSkew, err))
-		}
+	doubts, err := d.doubtsAbout(ctx, at)
+	if err != nil {
+		return notCommitted(fmt.Errorf("%w: waiting for the store to confirm its time: %w", ErrClockSkew, err))
 	}
-	for _, doubt := range d.doubts(d.chain.Current()) {
-		if !doubt.Covers(at) {
-			continue
-		}
+	for _, doubt := range doubts {
 		last, err := d.lastTimeOn(ctx, r)
 		switch {
 		case err != nil:
@@ -217,6 +213,27 @@ func (d *DB) checkDoubts(ctx context.Context, r history.Route) error {
 		}
 	}
 	return nil
+}
+
+// doubtsAbout returns those that cover a time, once the store has had its say. They include one that is too
+// weak to hold up commits, and so is in no manifest: a small leap of the dates, which NTP has yet to judge.
+func (d *DB) doubtsAbout(ctx context.Context, at base.Timestamp) (_ []manifest.Doubt, err error) {
+	store := d.env.Store
+	covering := func() []manifest.Doubt {
+		since, awaited := store.Clock().AwaitsNTP() // first, since a sample turns it into one of the others
+		all := d.doubts(d.chain.Current())
+		if awaited {
+			all = append(all, manifest.Doubt{From: base.TimestampOf(since) + 1})
+		}
+		return slices.DeleteFunc(all, func(doubt manifest.Doubt) bool { return !doubt.Covers(at) })
+	}
+	if sure := store.Clock().BorneOut(); !sure.IsZero() && base.TimestampOf(sure) < at {
+		err = store.AskTime(ctx)
+	}
+	if err == nil && slices.ContainsFunc(covering(), manifest.Doubt.Open) {
+		err = store.SettleClock(ctx)
+	}
+	return covering(), err
 }
 
 // lastTimeOn returns the time of the last commit on a route.

@@ -1,6 +1,7 @@
 package db_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -131,6 +132,68 @@ func TestAShortFreezeIsInDoubtOnceNTPHasFoundIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARestoreAfterASmallLeapOfTheDatesWaitsForNTP(t *testing.T) {
+	for _, leap := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
+		for _, frozen := range []bool{true, false} {
+			t.Run(fmt.Sprint(leap, " frozen ", frozen), func(t *testing.T) {
+				withNTP(t, 0, func(s timed, _ *kernel) {
+					old := s.write("old")
+					time.Sleep(time.Second)
+					s.writeFor(3 * sampleEvery)
+					during := s.freezeUnderNTP(leap)
+					thawed := s.write("thawed")
+					time.Sleep(leap)
+					s.writeFor(sampleEvery / 2)
+					if _, err := s.restore(during); !errors.Is(err, db.ErrClockSkew) {
+						t.Fatalf("before any sample, a restore into the leap gave %v", err)
+					}
+					s.wantAsOf(old+1, "old")
+					s.wantAsOf(thawed, "thawed")
+					if frozen {
+						s.setClock()
+						s.writeFor(10 * time.Second)
+						s.wantDoubt(during)
+					} else {
+						s.writeFor(3 * sampleEvery)
+						s.wantAsOf(during, "thawed")
+						s.wantExactRestore()
+					}
+				})
+			})
+		}
+	}
+}
+
+// All that the view needs in order to choose its route is in memory.
+func TestAViewAsksTheTimeIfSlowRepliesMayHaveHiddenAFreeze(t *testing.T) {
+	withClocks(t, func(s timed) {
+		s, slow := s.withSlowReplies(6 * time.Second)
+		s.write("before")
+		during := s.freeze(5 * time.Second)
+		slow.Store(true)
+		s.write("thawed")
+		later := s.write("later")
+		s.wantAsOf(later, "later")
+		time.Sleep(10 * time.Minute)
+		s.wantAsOf(later, "later")
+		slow.Store(false)
+		if view, err := s.ViewAt(s.t.Context(), during, fortnight); err == nil {
+			view.Close()
+			t.Error("a moment in the freeze can be read")
+		}
+	})
+}
+
+func TestSlowRepliesAloneRefuseNoRestore(t *testing.T) {
+	withClocks(t, func(s timed) {
+		s, slow := s.withSlowReplies(4 * time.Second)
+		slow.Store(true)
+		s.wantExactRestore()
+		s.Abort()
+		time.Sleep(time.Minute) // for the replies that are on their way
+	})
 }
 
 func TestLosingNTPLeavesNoDoubt(t *testing.T) {
