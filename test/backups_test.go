@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -157,6 +158,28 @@ func TestTheRunbookForALostRegion(t *testing.T) {
 	west.varve(0, "shop +live +720h", "history")
 	west.varve(0, "shop exists here.*studio exists here", "recover", "--all", "--from", vault+"/backups")
 	west.varve(2, "another cluster", "backup", "--all", "--to", vault+"/backups")
+}
+
+func TestADatabaseThatIsCreatedAfterTheFollowerOfAllHasDiedMakesTheBackupLag(t *testing.T) {
+	t.Parallel()
+	s, all := startSite(t), []string{"backup", "--all", "--to", "file://" + t.TempDir()}
+	expect := func(when string, lags bool) {
+		response, err := http.Get("http://" + s.HTTP + "/metrics")
+		must(t, err)
+		defer response.Body.Close()
+		page, err := io.ReadAll(response.Body)
+		must(t, err)
+		if lag := regexp.MustCompile(`(?m)^varve_backup_lag_seconds (.*)$`).FindSubmatch(page); lag == nil || (string(lag[1]) != "0") != lags {
+			t.Errorf("%s, the metrics have %q", when, lag)
+		}
+	}
+	s.commit("CREATE DATABASE shop")
+	s.follow("1 of 1 databases", append(all, "--follow"))()
+	s.commit("CREATE DATABASE studio", "CREATE TABLE studio"+photoTable)
+	expect("with a database that the backup lacks", true)
+	s.varve(0, "", all...)
+	s.commit("CREATE DATABASE annex", "CREATE TABLE annex"+photoTable)
+	expect("once it no longer follows", false)
 }
 
 func TestABackupOutlivesItsDatabaseAndCanBeMoved(t *testing.T) {

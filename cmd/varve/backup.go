@@ -139,8 +139,10 @@ func (b *backupRun) rounds(ctx context.Context, round func() ([]map[string]strin
 }
 
 func (b *backupRun) round(ctx context.Context, subject, database string) ([]map[string]string, error) {
-	return b.call(ctx, subject, "backup", database, b.to, b.retain, map[bool]string{true: "follow"}[b.follow])
+	return b.call(ctx, subject, "backup", database, b.to, b.retain, b.mode())
 }
+
+func (b *backupRun) mode() string { return map[bool]string{true: "follow"}[b.follow] }
 
 func (b *backupRun) one(ctx context.Context, database string) (any, string, error) {
 	var last atomic.Pointer[map[string]string]

@@ -37,7 +37,7 @@ func (b *backupRun) everything(ctx context.Context) (any, string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for more := true; more; more = b.follow && clock.Sleep(ctx, 2*roundEvery) == nil {
-		databases, err := b.call(ctx, "the accounts", "backup_accounts", b.to)
+		databases, err := b.call(ctx, "the accounts", "backup_accounts", b.to, b.mode())
 		if err != nil {
 			return nil, "", err
 		}

@@ -25,7 +25,7 @@ func (p *Process) backupCommands() map[string]session.Command {
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "until", "periods", "copied_bytes", "mark"}},
 		"recover": {Args: 3, Optional: 2, Run: p.withURL(1, p.logged("recover", p.recoverDatabase)),
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "source_id", "lost", "grants"}},
-		"backup_accounts":  {Args: 1, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.storeRoster)},
+		"backup_accounts":  {Args: 1, Optional: 1, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.storeRoster)},
 		"recover_accounts": {Args: 1, Optional: 1, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},
 		"backup_progress": {Args: 2, Columns: progress, Run: p.withURL(1, func(ctx context.Context, args []string) ([][]string, error) {
 			return progressRow(p.lifecycleManager.BackupProgress(ctx, args[0], args[1]))

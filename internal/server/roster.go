@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/describe"
@@ -26,7 +27,32 @@ func rosterOf(state *system.State) (r backup.Roster) {
 	return r
 }
 
-// storeRoster takes a URL, and returns the databases that it has listed there.
+// dueBackups is db.EnvConfig.DueBackups.
+func (p *Process) dueBackups(id base.DatabaseID, now base.Timestamp) []string {
+	if !p.named.Load() {
+		return nil
+	}
+	return p.system.Last().BackupsOf(id, now)
+}
+
+// noteFollowing records whether a backup follows every database, so that one which it never reaches is seen to lag.
+// The record lasts as long as a pin, and is renewed as seldom.
+func (p *Process) noteFollowing(ctx context.Context, state *system.State, store, mode string) error {
+	following, err := isMode(mode, "follow")
+	var until base.Timestamp
+	if following {
+		until = base.TimestampOf(p.system.Now().Add(backup.PinLife))
+	}
+	if err != nil || until.Time().Sub(state.BackupFollowsUntil(store).Time()).Abs() < backup.PinLife/20 {
+		return err
+	}
+	if err := state.ClusterVersion().Require(version.Release030, "A backup"); err != nil {
+		return err
+	}
+	return p.system.Apply(ctx, system.Change{Backups: system.BackupsChange{store: until}})
+}
+
+// storeRoster takes a URL and "follow", and returns the databases that it has listed there.
 func (p *Process) storeRoster(ctx context.Context, args []string) (rows [][]string, _ error) {
 	store, err := p.lifecycleManager.Env.Stores.At(ctx, args[0])
 	if err != nil {
@@ -41,7 +67,10 @@ func (p *Process) storeRoster(ctx context.Context, args []string) (rows [][]stri
 	for _, d := range roster.Databases {
 		rows = append(rows, []string{d.Name, d.ID.String()})
 	}
-	return rows, store.WhileAnswering(ctx, func(ctx context.Context) error { return store.SetRoster(ctx, roster) })
+	if err := store.WhileAnswering(ctx, func(ctx context.Context) error { return store.SetRoster(ctx, roster) }); err != nil {
+		return nil, err
+	}
+	return rows, p.noteFollowing(ctx, state, store.Address, args[1])
 }
 
 // recoverAccounts takes a URL and a time. It returns what it has done, and the databases and settings that are left to recover.

@@ -87,8 +87,18 @@ func (d *DB) PinForBackup(ctx context.Context, pin manifest.BackupPin, slack tim
 	})
 }
 
+// AwaitsBackup reports whether a backup that should follow a database has yet to begin.
+func (e *Env) AwaitsBackup(m *manifest.Manifest, now base.Timestamp) bool {
+	return e.DueBackups != nil && slices.ContainsFunc(e.DueBackups(m.DB, now), func(store string) bool {
+		return !slices.ContainsFunc(m.Backups, func(p manifest.BackupPin) bool { return p.For == store })
+	})
+}
+
 // BackupLag returns how far behind the present the slowest following backup is, if it lacks the last commit.
 func (d *DB) BackupLag() (lag time.Duration) {
+	if d.env.AwaitsBackup(d.chain.Current(), base.TimestampOf(d.Wall())) {
+		lag = max(0, d.Wall().Sub(d.began.Time()))
+	}
 	for _, pin := range d.chain.Current().Backups {
 		if since, ok := d.backedUp.Load(pin.For); ok {
 			pin.Since = max(pin.Since, since.(base.Timestamp))

@@ -47,6 +47,8 @@ type EnvConfig struct {
 	Sharing *sharedlog.Config
 	// OpenStore opens the other stores that backups and recoveries name. If it is nil, none can be used.
 	OpenStore backup.Opener
+	// DueBackups, unless it is nil, returns the manifest.BackupPin.For of each backup that should follow a database. It must not wait.
+	DueBackups func(base.DatabaseID, base.Timestamp) []string
 }
 
 // Env shares a node's memory between its databases.

@@ -46,7 +46,7 @@ func (c *Collector) Wanted(ctx context.Context, p Policy) (bool, error) {
 func (c *Collector) findsWork(ctx context.Context, t history.Timeline, at moment, p Policy) (bool, error) {
 	m := t.Manifest
 	// Only an open database goes on with its recovery, or reports the lag of its backup.
-	if m.Origin != nil || slices.ContainsFunc(m.Backups, func(p manifest.BackupPin) bool { return p.Lags(m.Archived, at.now) }) {
+	if m.Origin != nil || c.env.AwaitsBackup(m, at.now) || slices.ContainsFunc(m.Backups, func(p manifest.BackupPin) bool { return p.Lags(m.Archived, at.now) }) {
 		return true, nil
 	}
 	w, err := c.plan(ctx, t, at, p)

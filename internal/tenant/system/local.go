@@ -17,6 +17,7 @@ import (
 // The first byte of a key says what it holds:
 //
 //	'a' | piece uint32   a piece of Accounts.Data
+//	'b' | store          a time, as JSON: see BackupsChange
 //	'c'                  ClusterSettings, as JSON
 //	'f' | folded name | 0 | turn uint64   Former, as JSON
 //	'g' | name           a global variable's value, as text
@@ -30,6 +31,7 @@ import (
 //	'u' | key            a row of Accounts
 const (
 	wholeAccountsTag = 'a'
+	backupTag        = 'b'
 	clusterTag       = 'c'
 	formerTag        = 'f'
 	globalTag        = 'g'
@@ -114,7 +116,7 @@ func (l Local) apply(ctx context.Context, change Change, permit txn.Permit) erro
 	return l.run(ctx, opts, func(t *txn.Txn) error {
 		w := &writer{txn: t}
 		// The header comes last. Every change locks it, and the other parts may have to wait for pages.
-		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyRests, applyHeader} {
+		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyRests, applyBackups, applyHeader} {
 			if err := part(ctx, w, change); err != nil {
 				return err
 			}

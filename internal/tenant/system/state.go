@@ -20,11 +20,12 @@ type State struct {
 	// Forgotten is the latest time for which a record has been dropped from Formers, or zero.
 	Forgotten base.Timestamp
 
-	names      table[Database]  // by Fold(name), and by ID
-	tombstones table[Tombstone] // by ID, and by Fold(name)
-	formers    table[Former]    // by Fold(name) and Turn, and by ID
-	settings   table[Settings]  // by ID; those that pipeline hot rows are indexed
-	rests      table[Rest]      // by ID
+	names      table[Database]       // by Fold(name), and by ID
+	tombstones table[Tombstone]      // by ID, and by Fold(name)
+	formers    table[Former]         // by Fold(name) and Turn, and by ID
+	settings   table[Settings]       // by ID; those that pipeline hot rows are indexed
+	rests      table[Rest]           // by ID
+	backups    table[base.Timestamp] // see BackupsChange
 }
 
 func idPart(id base.DatabaseID) string { return string(id[:]) }
@@ -85,6 +86,7 @@ func (s *State) clone() *State {
 	next := &State{
 		Version: s.Version, Cluster: s.Cluster, Globals: map[string]string{}, Finalised: s.Finalised, Forgotten: s.Forgotten,
 		Accounts: s.Accounts, names: s.names.clone(), tombstones: s.tombstones.clone(), formers: s.formers.clone(), settings: s.settings.clone(), rests: s.rests.clone(),
+		backups: s.backups.clone(),
 	}
 	next.Accounts.rows = s.Accounts.tree().Copy()
 	maps.Copy(next.Globals, s.Globals)
@@ -134,6 +136,8 @@ func (s *State) applyRow(row Row) (err error) {
 		err = s.names.apply(row, func(key string, d Database) string { return idPart(d.ID) + key })
 	case tombstoneTag:
 		err = s.tombstones.apply(row, func(key string, t Tombstone) string { return namePart(t.Name) + key })
+	case backupTag:
+		err = s.backups.apply(row, func(string, base.Timestamp) string { return "" })
 	case restTag:
 		err = s.rests.apply(row, func(string, Rest) string { return "" })
 	case settingsTag:

@@ -121,6 +121,7 @@ type Change struct {
 	Configure map[base.DatabaseID]Settings `json:"configure"`
 	Cluster   *ClusterChange               `json:"cluster,omitempty"`
 	Globals   GlobalsChange                `json:"globals,omitempty"`
+	Backups   BackupsChange                `json:"backups,omitempty"`
 	Await     bool                         `json:"await"` // see MustBeHeard
 	// AccountRows are written if each span is still as it was Seen. They need version.Release030.
 	Seen        []Seen `json:"seen,omitempty"`
