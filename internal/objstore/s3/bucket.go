@@ -3,15 +3,10 @@ package s3
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -21,6 +16,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/remote"
 )
 
 type bucket struct {
@@ -46,8 +42,7 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 		in.BucketKeyEnabled = aws.Bool(true)
 	}
 	if b.checksum {
-		sum := crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
-		in.ChecksumCRC32C = aws.String(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum)))
+		in.ChecksumCRC32C = aws.String(remote.CRC32C(data))
 	}
 	growStack(0)
 	_, err := b.client.PutObject(ctx, in, sdk.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
@@ -58,9 +53,7 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 	if statusOf(err) == http.StatusPreconditionFailed {
 		return objstore.ErrExists
 	}
-	// A store may send its 412 without reading the body, and hang up. The write
-	// then fails before the reply is seen, and may do so on every try.
-	if hungUpMidWrite(err) {
+	if remote.HungUpMidWrite(err) {
 		if _, err := b.client.HeadObject(ctx, &sdk.HeadObjectInput{Bucket: in.Bucket, Key: in.Key}); err == nil {
 			return objstore.ErrExists
 		}
@@ -78,7 +71,7 @@ func growStack(i int) byte {
 }
 
 func (b *bucket) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
-	out, err := b.client.GetObject(ctx, &sdk.GetObjectInput{Bucket: &b.name, Key: aws.String(b.prefix + name), Range: rangeHeader(r)})
+	out, err := b.client.GetObject(ctx, &sdk.GetObjectInput{Bucket: &b.name, Key: aws.String(b.prefix + name), Range: remote.RangeHeader(r)})
 	switch status := statusOf(err); {
 	case status == http.StatusNotFound && codeOf(err) != "NoSuchBucket":
 		return nil, objstore.ErrNotFound
@@ -88,69 +81,35 @@ func (b *bucket) Get(ctx context.Context, name string, r objstore.Range) ([]byte
 		return nil, classify(err)
 	}
 	defer out.Body.Close()
-	if r.Offset > 0 && out.ContentRange == nil {
-		return nil, fmt.Errorf("%w: it ignores the Range header", objstore.ErrRejected)
-	}
-	return readBody(out.Body, out.ContentLength)
+	return remote.ReadBody(out.Body, out.ContentLength, r, out.ContentRange != nil)
 }
 
-func rangeHeader(r objstore.Range) *string {
-	if r == (objstore.Range{}) {
-		return nil
-	}
-	header := "bytes=" + strconv.FormatInt(r.Offset, 10) + "-"
-	if r.Length > 0 {
-		header += strconv.FormatInt(r.Offset+r.Length-1, 10)
-	}
-	return &header
-}
-
-// trustedBytes is the most that is allocated on a header's word alone.
-const trustedBytes = 256 << 20
-
-func readBody(body io.Reader, length *int64) (data []byte, err error) {
-	if length == nil || *length < 0 || *length > trustedBytes {
-		data, err = io.ReadAll(body)
-	} else {
-		data = make([]byte, *length)
-		_, err = io.ReadFull(body, data)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading the body: %w", err)
-	}
-	return data, nil
-}
-
-// List may take several requests: S3 can cut a page short, even to nothing, and
-// callers take a short page for the last.
 func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]objstore.Entry, error) {
 	in := &sdk.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + prefix)}
 	if after != "" {
 		in.StartAfter = aws.String(b.prefix + after)
 	}
-	var entries []objstore.Entry
-	for len(entries) < limit {
-		in.MaxKeys = aws.Int32(int32(min(limit-len(entries), objstore.MaxBatch)))
+	return remote.List(limit, func(token string, most int) (page remote.Page, _ error) {
+		in.MaxKeys = aws.Int32(int32(most))
+		if token != "" {
+			in.ContinuationToken = &token
+		}
 		out, err := b.client.ListObjectsV2(ctx, in)
 		if err != nil {
-			return nil, classify(err)
+			return page, classify(err)
 		}
 		for _, o := range out.Contents {
-			entries = append(entries, objstore.Entry{
+			page.Entries = append(page.Entries, objstore.Entry{
 				Name:     strings.TrimPrefix(aws.ToString(o.Key), b.prefix),
 				Bytes:    aws.ToInt64(o.Size),
 				Modified: aws.ToTime(o.LastModified),
 			})
 		}
-		if !aws.ToBool(out.IsTruncated) || out.NextContinuationToken == nil {
-			break
+		if aws.ToBool(out.IsTruncated) {
+			page.Next = aws.ToString(out.NextContinuationToken)
 		}
-		if *out.NextContinuationToken == aws.ToString(in.ContinuationToken) {
-			return nil, fmt.Errorf("%w: %w: its continuation token does not advance", objstore.ErrRejected, objstore.ErrBadListing)
-		}
-		in.ContinuationToken = out.NextContinuationToken
-	}
-	return entries, nil
+		return page, nil
+	})
 }
 
 func (b *bucket) Delete(ctx context.Context, names []string) error {
@@ -183,7 +142,7 @@ func (b *bucket) deleteError(names []string, failures []types.Error) error {
 	for _, e := range failures {
 		key, code := aws.ToString(e.Key), aws.ToString(e.Code)
 		if partial.Err == nil || errors.Is(partial.Err, objstore.ErrRejected) { // any name that is worth another try decides
-			partial.Err = withClass(fmt.Errorf("%s: %s: %s", key, code, aws.ToString(e.Message)), classOf(0, code))
+			partial.Err = remote.WithClass(fmt.Errorf("%s: %s: %s", key, code, aws.ToString(e.Message)), classOf(0, code))
 		}
 		name := strings.TrimPrefix(key, b.prefix)
 		if !partial.Deleted[name] { // the reply does not say which name failed

@@ -2,25 +2,16 @@ package s3
 
 import (
 	"errors"
-	"fmt"
-	"net"
-	"net/http"
 
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/remote"
 )
 
 // classify marks an error as throttling or as a rejection, if it is either.
-func classify(err error) error { return withClass(err, classOf(statusOf(err), codeOf(err))) }
-
-func withClass(err, class error) error {
-	if class != nil {
-		return fmt.Errorf("%w: %w", class, err)
-	}
-	return err
-}
+func classify(err error) error { return remote.WithClass(err, classOf(statusOf(err), codeOf(err))) }
 
 func classOf(status int, code string) error {
 	switch code {
@@ -35,19 +26,7 @@ func classOf(status int, code string) error {
 		// These have the status of a rejection, but the next try may well work.
 		return nil
 	}
-	switch status {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		return objstore.ErrThrottled
-	case http.StatusMovedPermanently, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
-		http.StatusMethodNotAllowed, http.StatusLengthRequired, http.StatusRequestEntityTooLarge, http.StatusNotImplemented:
-		return objstore.ErrRejected
-	}
-	return nil
-}
-
-func hungUpMidWrite(err error) bool {
-	op, ok := errors.AsType[*net.OpError](err)
-	return ok && (op.Op == "write" || op.Op == "readfrom")
+	return remote.ClassOf(status)
 }
 
 // fromStore returns the store's reply within err, or nil if err is about

@@ -2,13 +2,13 @@ package s3
 
 import (
 	"errors"
-	"fmt"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/varvedb/varve/internal/objstore/remote"
 )
 
 // location is what a store's URL says.
@@ -23,26 +23,11 @@ type location struct {
 	checksum  bool
 }
 
-func parseLocation(rawURL string) (location, error) {
-	u, err := url.Parse(rawURL)
+func parseLocation(rawURL string) (loc location, err error) {
+	loc.checksum = true
+	loc.name, loc.prefix, err = remote.ParseURL(rawURL, "s3://BUCKET/PREFIX, with the endpoint and credentials in AWS_* variables", loc.set)
 	if err != nil {
-		return location{}, fmt.Errorf("store URL: %w", errors.Unwrap(err))
-	}
-	if u.Scheme != "s3" || u.Host == "" || u.Port() != "" || u.User != nil {
-		return location{}, errors.New("store URL: want s3://BUCKET/PREFIX, with the endpoint and credentials in AWS_* variables")
-	}
-	loc := location{name: u.Host, checksum: true}
-	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
-		loc.prefix = prefix + "/"
-	}
-	query, err := url.ParseQuery(u.RawQuery)
-	if err != nil {
-		return location{}, fmt.Errorf("store URL: %w", err)
-	}
-	for key := range query {
-		if err := loc.set(key, query.Get(key)); err != nil {
-			return location{}, fmt.Errorf("store URL: %s: %w", key, err)
-		}
+		return location{}, err
 	}
 	if loc.kmsKey != nil {
 		switch loc.sse {

@@ -3,13 +3,10 @@ package s3
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -19,6 +16,7 @@ import (
 	"github.com/aws/smithy-go/logging"
 
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/remote"
 )
 
 const defaultRegion = "us-east-1"
@@ -62,7 +60,7 @@ func (l location) loadConfig(ctx context.Context) (aws.Config, error) {
 		config.WithRegion(l.region),
 		config.WithDefaultRegion(defaultRegion),
 		// Only the SDK's own kind of client can be given AWS_CA_BUNDLE.
-		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(tuneTransport)))
+		config.WithHTTPClient(awshttp.NewBuildableClient()))
 }
 
 // Address implements objstore.Addressed.
@@ -85,7 +83,8 @@ func (b *bucket) configure(o *sdk.Options) {
 	if !isAmazon(o.BaseEndpoint) && aws.IsCredentialsProvider(o.Credentials, (*ec2rolecreds.Provider)(nil)) {
 		o.Credentials = nil
 	}
-	o.HTTPClient = dateReporter{next: impostorFilter{next: progressReporter{next: newSpreader(o.HTTPClient.(*awshttp.BuildableClient))}}}
+	o.HTTPClient = remote.NewSender(o.HTTPClient.(*awshttp.BuildableClient).GetTransport(), checkReply)
+	o.APIOptions = append(o.APIOptions, followRedirects)
 	o.Logger = logging.Nop{}
 	// Retrying is the Client's job, and TryCreate promises a single PUT.
 	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
@@ -102,24 +101,4 @@ func isAmazon(endpoint *string) bool {
 	}
 	u, err := url.Parse(*endpoint)
 	return err == nil && (strings.Contains(u.Hostname(), ".amazonaws.com") || strings.HasSuffix(u.Hostname(), ".api.aws"))
-}
-
-func tuneTransport(t *http.Transport) {
-	// HTTP/2 would put the log, a bulk upload and its hedge on one connection.
-	t.Protocols = new(http.Protocols)
-	t.Protocols.SetHTTP1(true)
-	t.ForceAttemptHTTP2 = false
-	// The Client limits concurrency. A limit here would be a queue without priorities.
-	t.MaxConnsPerHost = 0
-	t.MaxIdleConns = 0
-	t.MaxIdleConnsPerHost = 8192
-	// S3 closes a connection that is idle for about 20 s; a request that races
-	// with that fails.
-	t.IdleConnTimeout = 15 * time.Second
-	t.DisableCompression = true
-	if t.TLSClientConfig == nil {
-		t.TLSClientConfig = &tls.Config{}
-	}
-	t.TLSClientConfig.NextProtos = nil
-	t.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(0)
 }

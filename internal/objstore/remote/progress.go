@@ -1,4 +1,4 @@
-package s3
+package remote
 
 import (
 	"context"
@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/objstore"
 )
@@ -19,11 +17,11 @@ import (
 const uploadPoll = 500 * time.Millisecond
 
 // progressReporter is an HTTP client that reports how the bodies of its requests and replies are moving.
-type progressReporter struct{ next aws.HTTPClient }
+type progressReporter struct{ next Sender }
 
 func (p progressReporter) Do(req *http.Request) (*http.Response, error) {
 	ctx := req.Context()
-	if req.ContentLength > 0 {
+	if req.Body != nil && req.Body != http.NoBody {
 		watched, stop := watchUpload(ctx)
 		defer stop()
 		req = req.WithContext(watched)

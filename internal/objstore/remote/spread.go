@@ -1,4 +1,4 @@
-package s3
+package remote
 
 import (
 	"context"
@@ -13,9 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 )
 
 const (
@@ -28,7 +25,7 @@ const (
 // spreader is an HTTP client that spreads its connections over the addresses of the store's name, and leaves one that
 // fails. Go's dialer always takes the first, so a retry or a hedge would share the fate of what it is meant to rescue.
 type spreader struct {
-	next   aws.HTTPClient
+	next   Sender
 	lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	dial   func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -38,9 +35,9 @@ type spreader struct {
 	failedAt  map[netip.Addr]time.Time
 }
 
-func newSpreader(client *awshttp.BuildableClient) *spreader {
+func newSpreader(t *http.Transport) *spreader {
 	s := &spreader{lookup: net.DefaultResolver.LookupNetIP, turn: rand.IntN(1 << 16), failedAt: map[netip.Addr]time.Time{}}
-	s.next = client.WithTransportOptions(func(t *http.Transport) { s.dial, t.DialContext = t.DialContext, s.connect })
+	s.next, s.dial, t.DialContext = t.RoundTrip, t.DialContext, s.connect
 	return s
 }
 

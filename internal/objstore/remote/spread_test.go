@@ -1,4 +1,4 @@
-package s3
+package remote
 
 import (
 	"context"
@@ -9,8 +9,6 @@ import (
 	"net/netip"
 	"sync"
 	"testing"
-
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 )
 
 // fourAddresses is a store whose name has four addresses, which all lead to one server.
@@ -30,7 +28,7 @@ func (c dialedConn) RemoteAddr() net.Addr { return c.remote }
 
 func serveFour(t *testing.T, handle func(w http.ResponseWriter, address string)) *fourAddresses {
 	f := &fourAddresses{dialed: map[string]int{}, byPeer: map[string]string{}}
-	f.spreader = newSpreader(awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.Proxy = nil }))
+	f.spreader = newSpreader(new(http.Transport))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -1,15 +1,13 @@
-package s3
+package remote
 
 import (
 	"net/http"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"github.com/varvedb/varve/internal/objstore"
 )
 
 // dateReporter is an HTTP client that reports the Date header of the replies that it passes on.
-type dateReporter struct{ next aws.HTTPClient }
+type dateReporter struct{ next Sender }
 
 func (d dateReporter) Do(req *http.Request) (*http.Response, error) {
 	resp, err := d.next.Do(req)
