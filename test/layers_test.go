@@ -29,6 +29,9 @@ var libraries = map[string]string{
 	"github.com/dolthub/":    "sql",
 	"go.etcd.io/etcd/client": "cluster",
 	"go.etcd.io/etcd/server": "lab",
+	"github.com/Azure/":      "objstore",
+	"cloud.google.com/":      "objstore",
+	"google.golang.org/api/": "objstore",
 	"github.com/aws/":        "objstore",
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/objstore/stores"
 )
 
-const storeUsage = "`URL` of the store: s3://BUCKET/PREFIX or file://DIR"
+const storeUsage = "`URL` of the store: " + stores.Forms
 
 const (
 	askDoctor = `"varve doctor --store URL" tests the address, the bucket and each permission.`
@@ -18,7 +18,7 @@ const (
 	firstAnswerLimit = 30 * time.Second
 )
 
-// openStore sends nothing, so if it fails the URL or the AWS settings are wrong.
+// openStore sends nothing, so if it fails the URL or the credentials' settings are wrong.
 func openStore(ctx context.Context, url string) (objstore.Bucket, error) {
 	bucket, err := stores.Open(ctx, url)
 	if err != nil {

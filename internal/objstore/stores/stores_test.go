@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"net"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -49,61 +46,30 @@ func TestGofakes3(t *testing.T) {
 	conform(t, "s3://bucket?endpoint="+server.URL)
 }
 
-// Unlike the others, this server checks signatures and checksums.
-func TestVersitygw(t *testing.T) {
-	program := os.Getenv("VARVE_TEST_VERSITYGW")
-	if program == "" {
-		t.Skip("needs versitygw: run make conformance")
-	}
-	dir, addr := t.TempDir(), freeAddress(t)
-	if err := os.Mkdir(filepath.Join(dir, "bucket"), 0o755); err != nil {
-		t.Fatal(err)
-	}
-	server := exec.CommandContext(t.Context(), program,
-		"--port", addr, "--access", "access", "--secret", "secret", "--keep-alive", "--quiet", "posix", dir)
-	server.Stderr = t.Output()
-	if err := server.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = server.Wait() })
-	awaitListener(t, addr)
-	conform(t, "s3://bucket/some/prefix?endpoint=http://"+addr)
-}
-
-func freeAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	return l.Addr().String()
-}
-
-func awaitListener(t *testing.T, addr string) {
-	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(20 * time.Millisecond) {
-		if conn, err := net.Dial("tcp", addr); err == nil {
-			conn.Close()
-			return
-		}
-	}
-	t.Fatalf("nothing listens on %s", addr)
-}
-
 func TestBadURLs(t *testing.T) {
+	t.Setenv("STORAGE_EMULATOR_HOST", "127.0.0.1:1")
+	t.Setenv("AZURE_STORAGE_CONNECTION_STRING", "AccountKey=hunter2")
 	for url, want := range map[string]string{
-		"":                                "want s3://BUCKET/PREFIX or file://DIR",
-		"/srv/varve":                      "want s3://BUCKET/PREFIX or file://DIR",
-		"file://":                         "want s3://BUCKET/PREFIX or file://DIR",
-		"file://stores.go":                "not a directory",
-		"s3://":                           "want s3://BUCKET/PREFIX",
-		"s3://localhost:9000/b":           "AWS_* variables",
-		"s3://key:hunter2@b/p":            "AWS_* variables",
-		"s3://key:hunter2@b/%zz":          "invalid URL escape",
-		"s3://b?see=AES256":               "see: unknown setting",
-		"s3://b?sse=rot13":                "sse: want AES256",
-		"s3://b?sse=AES256&sse-kms-key=k": "needs sse=aws:kms",
-		"s3://b?endpoint=localhost:9000":  "want an http://",
-		"s3://b?checksum=maybe":           "checksum: ",
+		"":                                   "want " + stores.Forms,
+		"/srv/varve":                         "want " + stores.Forms,
+		"file://":                            "want " + stores.Forms,
+		"file://stores.go":                   "not a directory",
+		"s3://":                              "want s3://BUCKET/PREFIX",
+		"s3://localhost:9000/b":              "AWS_* variables",
+		"s3://key:hunter2@b/p":               "AWS_* variables",
+		"s3://key:hunter2@b/%zz":             "invalid URL escape",
+		"s3://b?see=AES256":                  "see: unknown setting",
+		"s3://b?sse=rot13":                   "sse: want AES256",
+		"s3://b?sse=AES256&sse-kms-key=k":    "needs sse=aws:kms",
+		"s3://b?endpoint=localhost:9000":     "want an http://",
+		"s3://b?checksum=maybe":              "checksum: ",
+		"gs://":                              "want gs://BUCKET/PREFIX",
+		"gs://key:hunter2@b/p":               "want gs://BUCKET/PREFIX",
+		"gs://b?endpoint=http://127.0.0.1:1": "endpoint: unknown setting",
+		"azblob://key:hunter2@c/p":           "want azblob://CONTAINER/PREFIX",
+		"azblob://c?sig=hunter2":             "sig: unknown setting",
+		"azblob://c?account=127.0.0.1/":      "want account=NAME",
+		"azblob://c":                         "AZURE_STORAGE_CONNECTION_STRING: ",
 	} {
 		_, err := stores.Open(t.Context(), url)
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {

@@ -1,0 +1,157 @@
+package stores_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// These tests give the drivers of GCS and Azure the replies that their emulators never do.
+
+const gs, azblob = "gs://bucket/p", "azblob://bucket/p"
+
+func mock(t *testing.T, url string, handle http.HandlerFunc) objstore.Bucket {
+	server := httptest.NewServer(handle)
+	t.Cleanup(server.Close)
+	t.Setenv("STORAGE_EMULATOR_HOST", server.URL)
+	t.Setenv("AZURE_STORAGE_CONNECTION_STRING", "BlobEndpoint="+server.URL+"/account;SharedAccessSignature=sig=hunter2")
+	return open(t, url)
+}
+
+func meaning(err error) error {
+	for _, class := range []error{objstore.ErrExists, objstore.ErrNotFound, objstore.ErrThrottled, objstore.ErrArchived, objstore.ErrRejected} {
+		if errors.Is(err, class) {
+			return class
+		}
+	}
+	return nil
+}
+
+func call(t *testing.T, b objstore.Bucket, name string) (err error) {
+	switch name {
+	case "create":
+		err = b.Create(t.Context(), "x", []byte("123456789"))
+	case "get":
+		_, err = b.Get(t.Context(), "x", objstore.Range{})
+	case "list":
+		_, err = b.List(t.Context(), "", "", 1)
+	case "delete":
+		err = b.Delete(t.Context(), []string{"x"})
+	}
+	return err
+}
+
+func TestEachFailureHasItsMeaningAndIsNotRetried(t *testing.T) {
+	for _, c := range []struct {
+		url, call     string
+		status        int
+		code, message string
+		want          error
+	}{
+		{gs, "create", 412, "conditionNotMet", "", objstore.ErrExists},
+		{gs, "create", 412, "orgPolicyConstraintFailed", "", objstore.ErrRejected},
+		{gs, "create", 412, "conditionNotMet", "Request violates constraint 'constraints/gcp.restrictNonCmekServices'", objstore.ErrRejected},
+		{gs, "create", 409, "conflict", "", nil},
+		{gs, "create", 429, "rateLimitExceeded", "", objstore.ErrThrottled},
+		{gs, "create", 500, "backendError", "", nil},
+		{gs, "create", 400, "invalid", "Provided CRC32C doesn't match calculated CRC32C", nil},
+		{gs, "create", 404, "notFound", "", objstore.ErrRejected},
+		{gs, "get", 404, "notFound", "No such object", objstore.ErrNotFound},
+		{gs, "get", 404, "notFound", "The specified bucket does not exist.", objstore.ErrRejected},
+		{gs, "get", 503, "backendError", "", objstore.ErrThrottled},
+		{gs, "list", 503, "backendError", "", objstore.ErrThrottled},
+		{gs, "delete", 403, "retentionPolicyNotMet", "", objstore.ErrRejected},
+		{azblob, "create", 409, "BlobAlreadyExists", "", objstore.ErrExists},
+		{azblob, "create", 412, "ConditionNotMet", "", objstore.ErrExists},
+		{azblob, "create", 409, "PendingCopyOperation", "", nil},
+		{azblob, "create", 409, "ContainerBeingDeleted", "", objstore.ErrRejected},
+		{azblob, "create", 503, "ServerBusy", "", objstore.ErrThrottled},
+		{azblob, "create", 500, "InternalError", "", nil},
+		{azblob, "create", 400, "Crc64Mismatch", "", nil},
+		{azblob, "get", 404, "BlobNotFound", "", objstore.ErrNotFound},
+		{azblob, "get", 404, "ContainerNotFound", "", objstore.ErrRejected},
+		{azblob, "get", 409, "BlobArchived", "", objstore.ErrArchived},
+		{azblob, "get", 304, "", "", nil},
+		{azblob, "list", 500, "OperationTimedOut", "", objstore.ErrThrottled},
+		{azblob, "delete", 403, "AuthorizationPermissionMismatch", "", objstore.ErrRejected},
+	} {
+		var requests atomic.Int64
+		err := call(t, mock(t, c.url, func(w http.ResponseWriter, r *http.Request) {
+			requests.Add(1)
+			io.Copy(io.Discard, r.Body)
+			w.Header().Set("X-Ms-Request-Id", "1")
+			w.Header().Set("X-Ms-Error-Code", c.code)
+			w.WriteHeader(c.status)
+			fmt.Fprintf(w, `{"error": {"code": %d, "message": %q, "errors": [{"reason": %q}]}}`, c.status, c.message, c.code)
+		}), c.call)
+		if err == nil || meaning(err) != c.want || requests.Load() != 1 {
+			t.Errorf("%v: %v, after %d requests", c, err, requests.Load())
+		}
+	}
+}
+
+func TestAProxysOwnPageSaysNothing(t *testing.T) {
+	for _, c := range []struct {
+		status int
+		body   string
+	}{{200, "<html>Back soon</html>"}, {200, `{"status": "maintenance"}`}, {201, "{}"}, {202, ""}, {404, "<html>No such site</html>"}} {
+		for _, url := range []string{gs, azblob} {
+			b := mock(t, url, func(w http.ResponseWriter, r *http.Request) {
+				w.WriteHeader(c.status)
+				io.WriteString(w, c.body)
+			})
+			for _, name := range []string{"create", "get", "list", "delete"} {
+				if err := call(t, b, name); err == nil || meaning(err) != nil {
+					t.Errorf("%s on %s, answered with %v: %v", name, url, c, err)
+				}
+			}
+		}
+	}
+}
+
+func TestACreateSendsItsConditionChecksumAndKey(t *testing.T) {
+	for url, wanted := range map[string][]string{
+		gs + "?kms-key=ours":              {"ifGenerationMatch=0", `"crc32c":"4waSgw=="`, "kmsKeyName=ours"},
+		azblob + "?encryption-scope=ours": {"If-None-Match: *", "X-Ms-Content-Crc64: iJh5CoYUi64=", "X-Ms-Encryption-Scope: ours"},
+	} {
+		sent := make(chan string, 1)
+		call(t, mock(t, url, func(_ http.ResponseWriter, r *http.Request) {
+			whole, _ := httputil.DumpRequest(r, true)
+			sent <- string(whole)
+		}), "create")
+		request := <-sent
+		for _, want := range wanted {
+			if !strings.Contains(request, want) {
+				t.Errorf("%s sent no %s:\n%s", url, want, request)
+			}
+		}
+	}
+}
+
+func TestASignatureIsNeverShown(t *testing.T) {
+	b := mock(t, azblob, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	if err := call(t, b, "get"); err == nil || strings.Contains(err.Error()+b.(objstore.Addressed).Address(), "hunter2") {
+		t.Errorf("%v, at %s", err, b.(objstore.Addressed).Address())
+	}
+}
+
+func TestRepliesTellTheStoresTime(t *testing.T) {
+	for _, url := range []string{gs, azblob} {
+		c := objstore.NewClient(mock(t, url, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }), objstore.Config{})
+		for try := 0; c.Clock().Status().State == clock.Unchecked; try++ {
+			_, err := c.Peek(t.Context(), "x", objstore.Range{}, nil)
+			if try == 100 {
+				t.Fatalf("%s: the clock stays unchecked: %v", url, err)
+			}
+		}
+	}
+}
