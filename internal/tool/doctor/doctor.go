@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/wal"
@@ -64,16 +66,16 @@ func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 		run    func(context.Context) (detail string, err error)
 		advice string
 	}{
-		{"list", e.list, "Check the URL, the region, and the credentials in AWS_* or ~/.aws. They need s3:ListBucket."},
-		{"write, read", e.writeAndRead, "The credentials need s3:PutObject, s3:GetObject and the use of any KMS key. A directory must be writable."},
-		{"atomic create", e.race, "The store must take PUTs with If-None-Match: *, and answer 412 if the name is taken."},
-		{"missing name", e.missing, "No database would open after a crash. Grant s3:ListBucket on the whole bucket, with no condition on the prefix."},
+		{"list", e.list, "Check the URL, the region and the credentials: see docs/stores.md. They must allow listing (on S3, s3:ListBucket)."},
+		{"write, read", e.writeAndRead, "The credentials must allow writing and reading (on S3, s3:PutObject and s3:GetObject), and the use of any KMS key. A directory must be writable."},
+		{"atomic create", e.race, "The store must refuse to create a name that is taken (on S3, with 412 for If-None-Match: *)."},
+		{"missing name", e.missing, "No database would open after a crash. On S3, grant s3:ListBucket on the whole bucket, with no condition on the prefix."},
 		{"listing order", e.order, "Recovery and collection need listings in order, from start-after. See docs/stores.md for stores that lack them."},
 		{"clock", e.clock, "Set this machine's clock by NTP. A node refuses commits while it is this far out."},
 		{"small writes", e.timeCreates, "The store is failing too many requests to be measured. Try again, or look at its own health."},
 		{"small reads", e.timeReads, "The store is failing too many requests to be measured. Try again, or look at its own health."},
 		{"large objects", e.timeTransfers, "Checkpoints write objects of this size. Look for a proxy that limits them, or a slow link."},
-		{"delete", e.delete, "The credentials need s3:DeleteObject, or the log and old history would pile up for ever."},
+		{"delete", e.delete, "The credentials must allow deleting (on S3, s3:DeleteObject), or the log and old history would pile up for ever."},
 	} {
 		limited, cancel := context.WithTimeout(ctx, cfg.Timeout)
 		detail, err := step.run(limited)
@@ -138,11 +140,13 @@ func (e *examination) writeAndRead(ctx context.Context) (string, error) {
 	return "a range of an object comes back as it was written", err
 }
 
-func (e *examination) race(ctx context.Context) (_ string, err error) {
-	for i := 0; i < probeRounds && err == nil; i++ {
-		err = e.client.Probe(ctx)
+// race runs its rounds side by side: each takes nine seconds where a name takes one write a second, as on GCS.
+func (e *examination) race(ctx context.Context) (string, error) {
+	var rounds errgroup.Group
+	for range probeRounds {
+		rounds.Go(func() error { return e.client.Probe(ctx) })
 	}
-	return "every race for a name had one winner", err
+	return "every race for a name had one winner", rounds.Wait()
 }
 
 func (e *examination) missing(ctx context.Context) (string, error) {

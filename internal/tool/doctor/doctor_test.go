@@ -6,9 +6,12 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/lab/simstore"
@@ -62,14 +65,15 @@ func TestUnfitStoresFailTheRightCheck(t *testing.T) {
 		check  string
 		err    error
 	}{
-		"silent":                 {faults: simstore.Faults{Outage: simstore.BlackHole}, check: "list", err: context.DeadlineExceeded},
-		"unconditional":          {faults: simstore.Faults{IgnoreConditions: true}, check: "atomic create", err: objstore.ErrNotAtomic},
-		"racy":                   {faults: typical(func(f *simstore.Faults) { f.RacyCreates = true }), check: "atomic create", err: objstore.ErrNotAtomic},
-		"undeletable":            {wrap: func(b objstore.Bucket) objstore.Bucket { return undeletable{b} }, check: "delete", err: objstore.ErrRejected},
-		"403 for 404":            {wrap: func(b objstore.Bucket) objstore.Bucket { return secretive{b} }, check: "missing name", err: objstore.ErrRejected},
-		"stale, and in no order": {faults: stale, wrap: func(b objstore.Bucket) objstore.Bucket { return unordered{b} }, check: "listing order", err: objstore.ErrBadListing},
-		"merely stale":           {faults: stale, check: "delete"},
-		"merely rough":           {faults: typical(func(f *simstore.Faults) { f.Throttled, f.Failed = 0.05, 0.05 }), check: "delete"},
+		"silent":                       {faults: simstore.Faults{Outage: simstore.BlackHole}, check: "list", err: context.DeadlineExceeded},
+		"unconditional":                {faults: simstore.Faults{IgnoreConditions: true}, check: "atomic create", err: objstore.ErrNotAtomic},
+		"racy":                         {faults: typical(func(f *simstore.Faults) { f.RacyCreates = true }), check: "atomic create", err: objstore.ErrNotAtomic},
+		"undeletable":                  {wrap: func(b objstore.Bucket) objstore.Bucket { return undeletable{b} }, check: "delete", err: objstore.ErrRejected},
+		"403 for 404":                  {wrap: func(b objstore.Bucket) objstore.Bucket { return secretive{b} }, check: "missing name", err: objstore.ErrRejected},
+		"stale, and in no order":       {faults: stale, wrap: func(b objstore.Bucket) objstore.Bucket { return unordered{b} }, check: "listing order", err: objstore.ErrBadListing},
+		"one write a second to a name": {faults: simstore.Typical(), wrap: func(b objstore.Bucket) objstore.Bucket { return &nameLimited{Bucket: b} }, check: "delete"},
+		"merely stale":                 {faults: stale, check: "delete"},
+		"merely rough":                 {faults: typical(func(f *simstore.Faults) { f.Throttled, f.Failed = 0.05, 0.05 }), check: "delete"},
 	} {
 		report, _, err := examine(t, c.faults, c.wrap)
 		last := report.Checks[len(report.Checks)-1]
@@ -88,6 +92,20 @@ func (b secretive) Get(ctx context.Context, name string, r objstore.Range) ([]by
 		err = objstore.ErrRejected
 	}
 	return data, err
+}
+
+// nameLimited is the harshest reading of GCS's limit: even a create that would lose uses up its name's second.
+type nameLimited struct {
+	objstore.Bucket
+	limiters sync.Map
+}
+
+func (b *nameLimited) Create(ctx context.Context, name string, data []byte) error {
+	if limiter, _ := b.limiters.LoadOrStore(name, rate.NewLimiter(1, 1)); !limiter.(*rate.Limiter).Allow() {
+		time.Sleep(50 * time.Millisecond)
+		return objstore.ErrThrottled
+	}
+	return b.Bucket.Create(ctx, name, data)
 }
 
 type unordered struct{ objstore.Bucket }
