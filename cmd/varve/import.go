@@ -19,7 +19,8 @@ func newImportCommand() *cobra.Command {
 		Use:   "import DB {FILE... | --from URL}",
 		Short: "Load mysqldump, mydumper or CSV files, or move in from a running server",
 		Long: `Load a dump as the new database DB, or with --table load CSV files into an empty table of DB.
-A directory is taken for mydumper's. Files may be compressed, as .gz or .zst.
+A directory is taken for mydumper's. Files may be compressed, as .gz or .zst. A file may be an
+object at s3://, gs:// or azblob://, where the name of a directory ends in a slash.
 
 Rows are sorted and written straight into pages, so indexes cost little and the rate does not fall
 as a table grows. Nothing shows until all is loaded. Bad input is named by file and line, and
@@ -30,6 +31,7 @@ With --from, copy a snapshot of a running MySQL or MariaDB server's database ins
 too, stay in the foreground, apply that server's binary log, and compare the tables. DB then takes
 no other writes until "varve cutover".`,
 		Example: `  varve import shop shop.sql.gz
+  varve import shop gs://fernleaf/dumps/shop.sql.gz
   varve import shop export-20270104-093000/ --replace
   varve import shop photos-*.csv --table photos
   varve import shop --from mysql://mover@old:3306/shop --follow`,
@@ -109,7 +111,7 @@ func (o adminOptions) loggedIn(ctx context.Context) (*sql.DB, error) {
 }
 
 func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any, string, error) {
-	im, err := importer.New(cfg)
+	im, err := importer.New(cmd.Context(), cfg)
 	if err != nil {
 		return nil, "", usageError("%w", err)
 	}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"errors"
 	"regexp"
 	"strconv"
@@ -20,7 +21,7 @@ type duplicate struct {
 var origins = regexp.MustCompile(`(?s)^(.*) \(row (\d+) of chunk (\d+), and row (\d+) of chunk (\d+)\)$`)
 
 // locateDuplicate turns a *duplicate into a *BadInput, by reading the input again as far as the two rows.
-func (im *Import) locateDuplicate(err error) error {
+func (im *Import) locateDuplicate(ctx context.Context, err error) error {
 	d, ok := errors.AsType[*duplicate](err)
 	if !ok {
 		return err
@@ -35,7 +36,7 @@ func (im *Import) locateDuplicate(err error) error {
 		finder.wanted[i].row, _ = strconv.Atoi(match[2+2*i])
 		finder.wanted[i].chunk, _ = strconv.Atoi(match[3+2*i])
 	}
-	if _, err := im.readAll(&finder, new(atomic.Int64)); err != errFound {
+	if _, err := im.readAll(ctx, &finder, new(atomic.Int64)); err != errFound {
 		return errors.Join(answer, err)
 	}
 	return badInput(finder.found[1], "%s, which the row at %v has too (error %d)", match[1], finder.found[0], answer.Number)

@@ -3,6 +3,7 @@ package importer
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -23,8 +25,10 @@ import (
 
 // file is one of the input's files. They are read in order, as one stream.
 type file struct {
-	path string
-	info os.FileInfo
+	path     string
+	bytes    int64
+	modified time.Time
+	open     func(context.Context) (io.ReadCloser, error)
 	// fromMydumper says that only a semicolon at the end of a line ends a statement.
 	fromMydumper bool
 }
@@ -45,45 +49,69 @@ func (f file) mydumperRank() int {
 	return rank
 }
 
-// listFiles takes a directory for one that mydumper wrote, unless the input is CSV.
-func listFiles(paths []string, csv bool) (files []file, _ error) {
+func listFiles(ctx context.Context, paths []string, csv bool) (files []file, err error) {
 	for _, path := range paths {
-		info, err := os.Stat(path)
-		switch {
-		case err != nil:
-			return nil, err
-		case info.Mode().IsRegular():
-			files = append(files, file{path: path, info: info})
-		case !info.IsDir() || csv:
-			return nil, fmt.Errorf("%s is not a regular file: an import may have to read its input twice", path)
-		default:
-			listed, err := listMydumper(path)
-			if err != nil {
-				return nil, err
-			}
-			files = append(files, listed...)
+		var listed []file
+		if strings.Contains(path, "://") {
+			listed, err = listObjects(ctx, path, csv)
+		} else {
+			listed, err = listPath(path, csv)
 		}
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, listed...)
 	}
 	return files, nil
 }
 
-func listMydumper(dir string) (files []file, _ error) {
-	entries, err := os.ReadDir(dir)
+// listPath takes a directory for one that mydumper wrote, unless the input is CSV.
+func listPath(path string, csv bool) (files []file, _ error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case info.Mode().IsRegular():
+		return []file{localFile(path, info)}, nil
+	case !info.IsDir() || csv:
+		return nil, fmt.Errorf("%s is not a regular file: an import may have to read its input twice", path)
+	}
+	entries, err := os.ReadDir(path)
 	if err != nil {
 		return nil, err
 	}
 	for _, entry := range entries {
-		f := file{path: filepath.Join(dir, entry.Name()), fromMydumper: true}
-		if entry.Name() == "metadata.partial" {
-			return nil, fmt.Errorf("mydumper has not finished writing %s", dir)
-		}
-		if !strings.HasSuffix(f.name(), ".sql") {
-			continue
-		}
-		if f.info, err = os.Stat(f.path); err != nil {
-			return nil, err
+		f := file{path: filepath.Join(path, entry.Name())}
+		if f.isSQL() {
+			if info, err = os.Stat(f.path); err != nil {
+				return nil, err
+			}
+			f = localFile(f.path, info)
 		}
 		files = append(files, f)
+	}
+	return orderMydumper(path, files)
+}
+
+func localFile(path string, info os.FileInfo) file {
+	return file{path: path, bytes: info.Size(), modified: info.ModTime(), open: func(context.Context) (io.ReadCloser, error) {
+		opened, err := os.Open(path)
+		return fileReader{opened, info}, err
+	}}
+}
+
+func (f file) isSQL() bool { return strings.HasSuffix(f.name(), ".sql") }
+
+// orderMydumper returns those of a directory's files that are to be loaded.
+func orderMydumper(dir string, all []file) (files []file, _ error) {
+	for _, f := range all {
+		if filepath.Base(f.path) == "metadata.partial" {
+			return nil, fmt.Errorf("mydumper has not finished writing %s", dir)
+		}
+		f.fromMydumper = true
+		if f.isSQL() {
+			files = append(files, f)
+		}
 	}
 	if len(files) == 0 {
 		return nil, fmt.Errorf("%s has no .sql files", dir)
@@ -97,7 +125,7 @@ func fingerprint(files []file, how ...any) string {
 	h := sha256.New()
 	fmt.Fprintln(h, how...)
 	for _, f := range files {
-		fmt.Fprintln(h, filepath.Base(f.path), f.info.Size(), f.info.ModTime().UnixNano())
+		fmt.Fprintln(h, filepath.Base(f.path), f.bytes, f.modified.UnixNano())
 	}
 	return fmt.Sprintf("%x", h.Sum(nil)[:6])
 }
@@ -117,14 +145,14 @@ func decoderOf(name string) (decoder, error) {
 	return func(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(named.NewDecoder())) }, nil
 }
 
-// read opens the file, and adds to progress the bytes that it takes from the disk. decode may be nil.
-func (f file) read(progress *atomic.Int64, decode decoder, use func(*lineReader) error) error {
-	opened, err := os.Open(f.path)
+// read opens the file, and adds to progress the bytes that it takes from it. decode may be nil.
+func (f file) read(ctx context.Context, progress *atomic.Int64, decode decoder, use func(*lineReader) error) error {
+	opened, err := f.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	var text io.Reader = fileReader{opened, f.info, progress}
+	var text io.Reader = io.TeeReader(opened, counter{progress})
 	switch filepath.Ext(f.path) {
 	case ".gz":
 		if text, err = gzip.NewReader(text); err != nil {
@@ -157,7 +185,6 @@ var errChanged = errors.New("the file has been changed or replaced since the imp
 type fileReader struct {
 	opened *os.File
 	listed os.FileInfo
-	count  *atomic.Int64
 }
 
 func (r fileReader) Read(p []byte) (int, error) {
@@ -167,8 +194,16 @@ func (r fileReader) Read(p []byte) (int, error) {
 	} else if now.Size() != r.listed.Size() || !now.ModTime().Equal(r.listed.ModTime()) {
 		return 0, errChanged
 	}
-	r.count.Add(int64(n))
 	return n, err
+}
+
+func (r fileReader) Close() error { return r.opened.Close() }
+
+type counter struct{ bytes *atomic.Int64 }
+
+func (c counter) Write(p []byte) (int, error) {
+	c.bytes.Add(int64(len(p)))
+	return len(p), nil
 }
 
 // lineReader reads bytes, and knows which line it is on. After an error it is at its end.

@@ -58,7 +58,7 @@ func TestASmallTableThatOverfillsATransactionIsImported(t *testing.T) {
 		fmt.Fprintf(&text, ",(%d,%d,%d)", n, n*7%1000, n*13%9999)
 	}
 	text.WriteString("; CREATE TABLE u (id int); INSERT INTO u VALUES (1);")
-	im, err := importer.New(importer.Config{Connect: f.connect, Database: "shop", Paths: []string{f.write("shop.sql", text.String())}, Connections: 1})
+	im, err := importer.New(f.Context(), importer.Config{Connect: f.connect, Database: "shop", Paths: []string{f.write("shop.sql", text.String())}, Connections: 1})
 	f.must(err)
 	f.must(im.Run(t.Context()))
 	f.expect("select count(*) from shop.t force index (b) where b >= 0", fmt.Sprint(rows))

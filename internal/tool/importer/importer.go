@@ -29,7 +29,7 @@ type Config struct {
 	// Connect returns a new pool of connections to any node. They must accept statements of any size.
 	Connect  func() (*sql.DB, error)
 	Database string
-	Paths    []string
+	Paths    []string // of files, or the URLs of objects
 	// CSV, unless it is nil, says that the files are the rows of one table, which exists and is empty.
 	CSV *CSV
 	// Replace lets a dump take the place of a database that exists.
@@ -78,10 +78,10 @@ type Import struct {
 }
 
 // New checks that the input's files exist.
-func New(cfg Config) (*Import, error) {
+func New(ctx context.Context, cfg Config) (*Import, error) {
 	cfg.Connections = cmp.Or(cfg.Connections, 8)
 	cfg.ChunkBytes, cfg.SmallTableBytes = cmp.Or(cfg.ChunkBytes, 1<<20), cmp.Or(cfg.SmallTableBytes, 4<<20)
-	files, err := listFiles(cfg.Paths, cfg.CSV != nil)
+	files, err := listFiles(ctx, cfg.Paths, cfg.CSV != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ type Progress struct {
 func (im *Import) Progress() Progress {
 	p := Progress{ReadBytes: im.readBytes.Load(), Rows: im.rows.Load(), EmptyRows: im.empty.Load(), Table: *im.table.Load()}
 	for _, f := range im.files {
-		p.TotalBytes += f.info.Size()
+		p.TotalBytes += f.bytes
 	}
 	return p
 }
@@ -250,12 +250,12 @@ func (im *Import) importStatement(verb, table string) string {
 }
 
 // readAll gives the whole input to a consumer. It returns what it has learnt of a dump.
-func (im *Import) readAll(to consumer, progress *atomic.Int64) (*script, error) {
+func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int64) (*script, error) {
 	whole := newScript(im.Database)
 	im.empty.Store(0)
 	for _, f := range im.files {
 		to.beginFile(f)
-		err := f.read(progress, im.decode, func(r *lineReader) error {
+		err := f.read(ctx, progress, im.decode, func(r *lineReader) error {
 			k := chunker{to: to, maxBytes: im.ChunkBytes}
 			if im.CSV == nil {
 				return readDump(r, f, k, whole)

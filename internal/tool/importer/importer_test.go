@@ -130,7 +130,7 @@ func (f *fixture) write(name, text string) string {
 func (f *fixture) newImport(cfg importer.Config, paths ...string) *importer.Import {
 	cfg.Connect, cfg.Database, cfg.Paths, cfg.Connections = f.connect, "shop", paths, 3
 	cfg.ChunkBytes, cfg.SmallTableBytes = 2<<10, 6<<10
-	im, err := importer.New(cfg)
+	im, err := importer.New(f.Context(), cfg)
 	f.must(err)
 	return im
 }

@@ -46,13 +46,13 @@ func (im *Import) load(ctx context.Context, pool *sql.DB, steps *steps) error {
 	p.group, p.ctx = errgroup.WithContext(ctx)
 	var read *script
 	p.group.Go(func() (err error) {
-		if read, err = im.readAll(p, &im.readBytes); err != nil {
+		if read, err = im.readAll(p.ctx, p, &im.readBytes); err != nil {
 			return err
 		}
 		return p.endTable()
 	})
 	if err := p.group.Wait(); err != nil {
-		return im.locateDuplicate(err)
+		return im.locateDuplicate(ctx, err)
 	}
 	return im.checkForeignKeys(ctx, pool, read.keys.due)
 }
