@@ -63,6 +63,9 @@ func (c *cluster) command(key string, args ...string) *exec.Cmd {
 	cmd := exec.Command(os.Getenv("VARVE"), args...)
 	cmd.Env = []string{"AWS_ENDPOINT_URL=http://" + c.storeAddr, "AWS_ACCESS_KEY_ID=" + key, "AWS_SECRET_ACCESS_KEY=x",
 		"VARVE_ROOT_PASSWORD=" + password, "VARVE_CLUSTER_SECRET=promise-check-0123456789abcdef", "GOMAXPROCS=4", "HOME=" + c.dir}
+	for _, name := range []string{"STORAGE_EMULATOR_HOST", "AZURE_STORAGE_CONNECTION_STRING"} { // for -store
+		cmd.Env = append(cmd.Env, name+"="+os.Getenv(name))
+	}
 	for _, n := range c.nodes {
 		if n.name == key {
 			cmd.Env = append(cmd.Env, "AWS_ENDPOINT_URL=http://"+n.gateway.addr)

@@ -33,6 +33,7 @@ var (
 	feeds      = flag.String("feeds", "", "the databases whose feeds are turned on and followed, such as main,piped,work,quiet0")
 	replicas   = flag.Int("replicas", 0, "replicas of each database, from which two sessions in three then read")
 	fileStore  = flag.Bool("file-store", false, "keep the data in a directory, under strace, as power-cut needs; faults of the store then miss")
+	otherStore = flag.String("store", "", "the URL of an empty store to use, such as an emulator's; faults of the store then miss")
 	older      = flag.String("older", "", "the path of an older build, which the nodes roll forward from and back to")
 	cacheRoot  = flag.String("cache-root", "", "keep the nodes' caches in this directory, such as one on a disk that is too small")
 	serveFlags = flag.String("serve", "", "more flags for varve serve")

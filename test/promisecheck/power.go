@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -18,7 +19,7 @@ func (c *cluster) storeURL() string {
 	if *fileStore {
 		return "file://" + c.files()
 	}
-	return "s3://check/v"
+	return cmp.Or(*otherStore, "s3://check/v")
 }
 
 func (c *cluster) files() string { return c.dir + "/store/files" }
