@@ -8,15 +8,17 @@ export CGO_ENABLED := 0
 export GOFLAGS += -gcflags=all=-dwarf=false
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools|Feed.*|MovingIn.*)$$
 LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTheStore|AnAccountThatKeepsEndingNodesIsHeldOff|Smoke|Seasons)$$
+AZURITE := bin/azurite/node_modules/.bin/azurite-blob
+STORES := bin/versitygw bin/minio/bin/minio bin/fake-gcs-server $(AZURITE)
 
-.PHONY: long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional verify-replicas race-leases race-others surveys
+.PHONY: promises-gcs promises-azure long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional verify-replicas race-leases race-others surveys
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck known-bugs slow
 
 build:
 	go build -tags $(TAGS) -o bin/varve ./cmd/varve
 
 # Downloads and compiles what the other targets share. After it they need no network.
-prepare: compile previous bin/versitygw bin/staticcheck
+prepare: compile previous $(STORES) bin/staticcheck
 	go mod download
 	go -C test/testdata/apps/with_gorm mod download
 	go -C test/testdata/apps/with_canal build -o /dev/null .
@@ -53,9 +55,22 @@ slow:
 clients:
 	$(GO_TEST) -run '$(CLIENTS)' ./test
 
-# The store suite, also against an S3 server that this project did not write.
-conformance: bin/versitygw
-	VARVE_TEST_VERSITYGW=$(CURDIR)/bin/versitygw $(GO_TEST) -count=1 ./internal/objstore/stores
+# The store suite, doctor, an import and a backup, against servers that this project did not write. Needs npm and micromamba.
+conformance: build $(STORES)
+	$(GO_TEST),conformance -count=1 -timeout 30m ./test/conformance -skip TestPromises
+
+# A short promise check with kills, on an emulator.
+promises-gcs promises-azure: promises-%: build $(STORES)
+	$(GO_TEST),conformance -count=1 -timeout 30m -v ./test/conformance -run TestPromises/$* -promisecheck '$(FLAGS)'
+
+bin/fake-gcs-server:
+	GOBIN=$(CURDIR)/bin go install github.com/fsouza/fake-gcs-server@v1.56.1
+
+$(AZURITE):
+	npm install --prefix bin/azurite --no-package-lock --ignore-scripts --no-audit --no-fund azurite@3.37.0
+
+bin/minio/bin/minio:
+	micromamba create -qy -p $(CURDIR)/bin/minio -c conda-forge minio-server=2025.01.20
 
 bin/versitygw:
 	GOBIN=$(CURDIR)/bin go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
@@ -132,8 +147,8 @@ race-others:
 
 lint: bin/staticcheck
 	@test -z "$$(gofmt -l .)" || { gofmt -d .; exit 1; }
-	go vet -tags $(TAGS),invariants,knownbugs,slow ./...
-	bin/staticcheck -tags $(TAGS),invariants,knownbugs,slow ./...
+	go vet -tags $(TAGS),invariants,knownbugs,slow,conformance ./...
+	bin/staticcheck -tags $(TAGS),invariants,knownbugs,slow,conformance ./...
 
 bin/staticcheck:
 	GOBIN=$(CURDIR)/bin go install honnef.co/go/tools/cmd/staticcheck@v0.8.2
