@@ -101,6 +101,11 @@ func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
 	bandwidth(&f.TotalBandwidth, "total-bandwidth", "`bytes` a second for all requests together, such as a link of 300Mbit; 0 is no limit")
 	flags.IntVar(&f.PrefixWrites, "prefix-writes", f.PrefixWrites, "writes a second to one directory before 503 SlowDown; 0 is no limit")
 	flags.IntVar(&f.PrefixReads, "prefix-reads", f.PrefixReads, "reads a second from one directory before 503 SlowDown; 0 is no limit")
+	flags.IntVar(&f.PartitionWrites, "partition-writes", 0, "writes a second to one partition, of which a new store has one; 0 is no limit")
+	flags.IntVar(&f.PartitionReads, "partition-reads", 0, "reads a second from one partition; 0 is no limit")
+	delay(&f.SplitAfter, "split-after", "`time` for which a partition throttles before it splits in two; 0 is for ever")
+	flags.StringVar(&f.SickAddress, "sick-address", "", "`IP` of this machine at which every request gets a 503")
+	share(&f.FailedDeletes, "failed-deletes", "a multi-delete's keys that get SlowDown")
 	share(&f.Throttled, "throttled", "requests that get 503 SlowDown whatever their rate")
 	share(&f.Failed, "failed", "requests that get a 500")
 	share(&f.Conflicts, "conflicts", "conditional PUTs that get a 409")
@@ -116,6 +121,8 @@ func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
 	flags.StringToStringVar(&options.clientOutages, "client-outages", nil, "cut off some clients: `key=way`,... by access key id")
 	flags.BoolVar(&f.IgnoreConditions, "ignore-conditions", false, "be a bad store: ignore If-None-Match")
 	flags.BoolVar(&f.RacyCreates, "racy-creates", false, "be a bad store: let creates that overlap in their latency all win")
+	flags.BoolVar(&f.ForbidMissing, "forbid-missing", false, "be an unfit store: answer 403 for a missing object")
+	flags.BoolVar(&f.UnorderedListings, "unordered-listings", false, "be an unfit store: reverse each page of a listing")
 }
 
 func runSimstore(ctx context.Context, out io.Writer, options simstoreOptions) error {

@@ -105,6 +105,9 @@ func (c *Conn) Browse(ctx context.Context, prefix, delimiter, after string, limi
 	}); err != nil {
 		return Page{}, err
 	}
+	if r.faults.UnorderedListings {
+		slices.Reverse(page.Objects)
+	}
 	return page, nil
 }
 
@@ -157,11 +160,20 @@ func (c *Conn) Delete(ctx context.Context, names []string) error {
 	r := c.newRequest(opDelete, names[0], 0)
 	r.detach = func() { names = slices.Clone(names) }
 	ageing := r.drawAgeing()
+	r.names = len(names)
+	if share := r.faults.FailedDeletes; share > 0 {
+		names = slices.DeleteFunc(slices.Clone(names), func(string) bool { return r.suffers(share, "failed-deletes") })
+	}
 	return r.send(ctx, func() error {
+		deleted := map[string]bool{}
 		for _, name := range names {
 			if err := c.store.delete(name, ageing); err != nil {
 				return fmt.Errorf("delete %s: %w", name, err)
 			}
+			deleted[name] = true
+		}
+		if len(names) < r.names {
+			return &objstore.PartialDeleteError{Deleted: deleted, Err: objstore.ErrThrottled}
 		}
 		return nil
 	})

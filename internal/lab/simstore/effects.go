@@ -109,6 +109,9 @@ func (r *request) read(part func(size int64) (offset, length int64)) (Object, er
 	}
 	object, err := s.read(r.name, part)
 	if errors.Is(err, objstore.ErrNotFound) {
+		if r.faults.ForbidMissing {
+			return Object{}, ErrForbidden
+		}
 		s.stale.missing.remember(r.name, struct{}{}, r.faults.Cached404s.draw(r.rng))
 	}
 	return object, err

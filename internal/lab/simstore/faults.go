@@ -33,6 +33,15 @@ type Faults struct {
 	// directory takes before it throttles. Zero is no limit.
 	PrefixWrites int `json:"prefix-writes"`
 	PrefixReads  int `json:"prefix-reads"`
+	// PartitionWrites and PartitionReads are the same for each partition, of which a new store has one.
+	// It splits once it has throttled for SplitAfter, or never if that is zero.
+	PartitionWrites int   `json:"partition-writes"`
+	PartitionReads  int   `json:"partition-reads"`
+	SplitAfter      Delay `json:"split-after"`
+	// SickAddress is an IP address of the service at which every request is throttled.
+	SickAddress string `json:"sick-address"`
+	// FailedDeletes is the share of a delete's names that are throttled, while the others are removed.
+	FailedDeletes float64 `json:"failed-deletes"`
 	// Throttled is the share of requests throttled whatever their rate.
 	Throttled float64 `json:"throttled"`
 	// Failed is the share of requests that get a 500, without effect.
@@ -67,6 +76,10 @@ type Faults struct {
 	// it when the request takes effect, so that overlapping creates all win.
 	IgnoreConditions bool `json:"ignore-conditions"`
 	RacyCreates      bool `json:"racy-creates"`
+	// ForbidMissing and UnorderedListings make a store on which recovery would fail.
+	// The first answers 403 for a missing object, and the second reverses each page.
+	ForbidMissing     bool `json:"forbid-missing"`
+	UnorderedListings bool `json:"unordered-listings"`
 }
 
 // Typical is a store on a good day: slow, limited like S3, but never wrong. Its
@@ -114,20 +127,20 @@ func (f *Faults) Validate() error {
 	for _, outage := range f.ClientOutages {
 		errs = append(errs, outage.validate())
 	}
-	for _, d := range []Delay{f.Latency, f.LatencyPeriod, f.SlowBy, f.LateBy, f.StaleListings, f.StaleOverwrites, f.Cached404s} {
+	for _, d := range []Delay{f.Latency, f.LatencyPeriod, f.SplitAfter, f.SlowBy, f.LateBy, f.StaleListings, f.StaleOverwrites, f.Cached404s} {
 		if d.Min < 0 || d.Max < d.Min || d.Max > maxDelay {
 			errs = append(errs, fmt.Errorf("delay %v-%v: want 0 <= min <= max <= %v", d.Min, d.Max, maxDelay))
 		}
 	}
-	for _, share := range []float64{f.Slow, f.Throttled, f.Failed, f.Conflicts, f.LostReplies, f.Late, f.Truncated, f.Corrupted} {
+	for _, share := range []float64{f.Slow, f.Throttled, f.Failed, f.FailedDeletes, f.Conflicts, f.LostReplies, f.Late, f.Truncated, f.Corrupted} {
 		if !(share >= 0 && share <= 1) {
 			errs = append(errs, fmt.Errorf("share %v: want a number from 0 to 1", share))
 		}
 	}
-	if f.LatencyPeriod.Min != f.LatencyPeriod.Max {
-		errs = append(errs, errors.New("the latency period cannot be a range"))
+	if f.LatencyPeriod.Min != f.LatencyPeriod.Max || f.SplitAfter.Min != f.SplitAfter.Max {
+		errs = append(errs, errors.New("split-after or the latency period cannot be a range"))
 	}
-	if f.PrefixWrites < 0 || f.PrefixReads < 0 || f.ConnectionBandwidth < 0 || f.TotalBandwidth < 0 {
+	if min(f.PrefixWrites, f.PrefixReads, f.PartitionWrites, f.PartitionReads) < 0 || f.ConnectionBandwidth < 0 || f.TotalBandwidth < 0 {
 		errs = append(errs, errors.New("a rate cannot be negative"))
 	}
 	return errors.Join(errs...)

@@ -33,6 +33,7 @@ type request struct {
 	rng    *rand.Rand
 
 	upload, download int  // bytes; the effect sets download
+	names            int  // of a delete
 	conditional      bool // a create, which may get a 409
 	// arrived, if set, runs as soon as the store has the whole request.
 	arrived func()
@@ -104,7 +105,7 @@ func (r *request) refusal() error {
 	case !r.store.limits.allow(r.faults, r.op, r.name):
 		r.store.meter.countFault("prefix-limit")
 		return objstore.ErrThrottled
-	case r.suffers(r.faults.Throttled, "throttled"):
+	case r.overloadsPartition(), r.suffers(r.faults.Throttled, "throttled"):
 		return objstore.ErrThrottled
 	case r.suffers(r.faults.Failed, "failed"):
 		return ErrInternal
@@ -112,6 +113,17 @@ func (r *request) refusal() error {
 		return ErrConflict
 	}
 	return nil
+}
+
+func (r *request) overloadsPartition() bool {
+	allowed, split := r.store.ranges.allow(r.faults, r.op, r.name, r.names)
+	if split {
+		r.store.meter.countFault("split")
+	}
+	if !allowed {
+		r.store.meter.countFault("partition-limit")
+	}
+	return !allowed
 }
 
 func (r *request) reply(ctx context.Context, at time.Time, result error) error {

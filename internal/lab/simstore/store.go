@@ -19,6 +19,9 @@ var (
 	ErrReset    = errors.New("simstore: connection reset")
 )
 
+// ErrForbidden is what a missing object gets under ForbidMissing.
+var ErrForbidden = fmt.Errorf("%w: 403 access denied", objstore.ErrRejected)
+
 // Store puts faults between its clients and a reliable bucket. It starts no
 // goroutine except for a write that outlives its call, and so runs on virtual
 // time if it is made inside a synctest bubble.
@@ -27,6 +30,7 @@ type Store struct {
 	dice    dice
 	writing nameLocks // makes a write, its accounts and its staleness one step
 	limits  prefixLimits
+	ranges  partitions
 	link    link
 	stale   staleness
 	meter   meter

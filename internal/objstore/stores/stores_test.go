@@ -135,3 +135,29 @@ func TestFaultsOverHTTP(t *testing.T) {
 		t.Errorf("the faults missed: %+v", s)
 	}
 }
+
+func TestPartlyFailedDeletesOverHTTP(t *testing.T) {
+	b := open(t, serveSimstore(t, simstore.Faults{FailedDeletes: 0.2}))
+	var names []string
+	for i := range 50 {
+		names = append(names, fmt.Sprint(i))
+		if err := b.Create(t.Context(), names[i], nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	partial, ok := errors.AsType[*objstore.PartialDeleteError](b.Delete(t.Context(), names))
+	left, err := b.List(t.Context(), "", "", len(names))
+	if !ok || err != nil || len(left)+len(partial.Deleted) != len(names) || partial.Deleted[left[0].Name] {
+		t.Errorf("deleted %v, leaving %v: %v", partial, left, err)
+	}
+}
+
+func TestFaultsOfAReadOverHTTP(t *testing.T) {
+	for want, faults := range map[error]simstore.Faults{
+		objstore.ErrThrottled: {SickAddress: "127.0.0.1"}, objstore.ErrNotFound: {SickAddress: "127.0.0.2"}, objstore.ErrRejected: {ForbidMissing: true},
+	} {
+		if _, err := open(t, serveSimstore(t, faults)).Get(t.Context(), "x", objstore.Range{}); !errors.Is(err, want) {
+			t.Errorf("got %v, not %v", err, want)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -59,6 +58,8 @@ func TestUnfitStoresFailTheRightCheck(t *testing.T) {
 		return faults
 	}
 	stale := typical(func(f *simstore.Faults) { f.StaleListings = simstore.Fixed(10 * time.Second) })
+	unordered := stale
+	unordered.UnorderedListings = true
 	for name, c := range map[string]struct {
 		faults simstore.Faults
 		wrap   func(objstore.Bucket) objstore.Bucket
@@ -69,8 +70,8 @@ func TestUnfitStoresFailTheRightCheck(t *testing.T) {
 		"unconditional":                {faults: simstore.Faults{IgnoreConditions: true}, check: "atomic create", err: objstore.ErrNotAtomic},
 		"racy":                         {faults: typical(func(f *simstore.Faults) { f.RacyCreates = true }), check: "atomic create", err: objstore.ErrNotAtomic},
 		"undeletable":                  {wrap: func(b objstore.Bucket) objstore.Bucket { return undeletable{b} }, check: "delete", err: objstore.ErrRejected},
-		"403 for 404":                  {wrap: func(b objstore.Bucket) objstore.Bucket { return secretive{b} }, check: "missing name", err: objstore.ErrRejected},
-		"stale, and in no order":       {faults: stale, wrap: func(b objstore.Bucket) objstore.Bucket { return unordered{b} }, check: "listing order", err: objstore.ErrBadListing},
+		"403 for 404":                  {faults: simstore.Faults{ForbidMissing: true}, check: "missing name", err: objstore.ErrRejected},
+		"stale, and in no order":       {faults: unordered, check: "listing order", err: objstore.ErrBadListing},
 		"one write a second to a name": {faults: simstore.Typical(), wrap: func(b objstore.Bucket) objstore.Bucket { return &nameLimited{Bucket: b} }, check: "delete"},
 		"merely stale":                 {faults: stale, check: "delete"},
 		"merely rough":                 {faults: typical(func(f *simstore.Faults) { f.Throttled, f.Failed = 0.05, 0.05 }), check: "delete"},
@@ -81,17 +82,6 @@ func TestUnfitStoresFailTheRightCheck(t *testing.T) {
 			t.Errorf("%s: ended with %+v: %v", name, last, err)
 		}
 	}
-}
-
-// secretive is a bucket that will not say that an object is missing.
-type secretive struct{ objstore.Bucket }
-
-func (b secretive) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
-	data, err := b.Bucket.Get(ctx, name, r)
-	if errors.Is(err, objstore.ErrNotFound) {
-		err = objstore.ErrRejected
-	}
-	return data, err
 }
 
 // nameLimited is the harshest reading of GCS's limit: even a create that would lose uses up its name's second.
@@ -106,14 +96,6 @@ func (b *nameLimited) Create(ctx context.Context, name string, data []byte) erro
 		return objstore.ErrThrottled
 	}
 	return b.Bucket.Create(ctx, name, data)
-}
-
-type unordered struct{ objstore.Bucket }
-
-func (b unordered) List(ctx context.Context, prefix, after string, limit int) ([]objstore.Entry, error) {
-	entries, err := b.Bucket.List(ctx, prefix, after, limit)
-	slices.Reverse(entries)
-	return entries, err
 }
 
 // contended is a bucket that never answers the loser of a race.

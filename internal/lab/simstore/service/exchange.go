@@ -52,6 +52,9 @@ func (x *exchange) translate(err error, key string) error {
 	case errors.Is(err, objstore.ErrThrottled):
 		x.status = http.StatusServiceUnavailable
 		return gofakes3.ErrorMessage("SlowDown", "Please reduce your request rate.")
+	case errors.Is(err, simstore.ErrForbidden):
+		x.status = http.StatusForbidden
+		return gofakes3.ErrorMessage("AccessDenied", "Access Denied")
 	case errors.Is(err, objstore.ErrRejected):
 		return gofakes3.ErrorMessage(gofakes3.ErrInvalidArgument, err.Error())
 	}

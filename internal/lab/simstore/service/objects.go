@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"hash"
 	"hash/crc32"
 	"io"
@@ -155,7 +156,18 @@ func (x *exchange) DeleteMulti(bucket string, keys ...string) (result gofakes3.M
 	names := make([]string, len(keys))
 	for i, key := range keys {
 		names[i] = bucket + "/" + key
-		result.Deleted = append(result.Deleted, gofakes3.ObjectID{Key: key})
 	}
-	return result, x.translate(x.conn.Delete(x.context(), names), "")
+	err = x.conn.Delete(x.context(), names)
+	partial, _ := errors.AsType[*objstore.PartialDeleteError](err)
+	if err != nil && (partial == nil || len(keys) == 1) {
+		return result, x.translate(err, "")
+	}
+	for i, key := range keys {
+		if err == nil || partial.Deleted[names[i]] {
+			result.Deleted = append(result.Deleted, gofakes3.ObjectID{Key: key})
+		} else {
+			result.Error = append(result.Error, gofakes3.ErrorResult{Key: key, Code: "SlowDown"})
+		}
+	}
+	return result, nil
 }

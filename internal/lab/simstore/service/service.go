@@ -34,10 +34,17 @@ func NewHandler(store *simstore.Store) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, controlPath) {
 			control.ServeHTTP(w, r)
+		} else if isSick(store, r) {
+			http.Error(w, "<Error><Code>ServiceUnavailable</Code></Error>", http.StatusServiceUnavailable)
 		} else {
 			serveS3(store, w, r)
 		}
 	})
+}
+
+func isSick(store *simstore.Store, r *http.Request) bool {
+	local, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return ok && local.IP.String() == store.Faults().SickAddress
 }
 
 // serveS3 lets gofakes3 parse the request and write the reply. Its Backend
