@@ -133,7 +133,7 @@ func (b *binder) derive(alias string, rel relation, names sqlparser.Columns) *so
 	for i, name := range columnNames(rel, names) {
 		c := *rel.columns[i]
 		c.Column = b.define(&computed, alias+"."+name, c.Column)
-		c.name, c.source, c.hidden = name, derived, false
+		c.name, c.source, c.hidden, c.Merged = name, derived, false, !c.Materialized
 		b.dependencies = append(b.dependencies, dependency{on: c.Column, columns: []expr.ColumnID{rel.columns[i].ID}})
 		derived.columns = append(derived.columns, &c)
 	}

@@ -207,6 +207,8 @@ func (in domain) admit(e Expr, beside sql.Type) Expr {
 		return coerce(e, types.Uint64)
 	case in == asDecimals && !k.isExact() && !k.hasMembers():
 		return coerce(e, anyDecimal())
+	case in == asDecimals:
+		return keepingFraction(e)
 	}
 	return e
 }

@@ -297,6 +297,10 @@ func (b *Builder) Bits(op string, operands ...Expr) Expr {
 		f := &Function{Name: op, Size: times(1), Eval: func(a *Arguments) any { return bitsOfStrings(a, op) }}
 		return apply(f, stringType(sql.Collation_binary, widthOf(operands[0])), operands...).printedAs(format)
 	}
+	operands = slices.Clone(operands)
+	for i, e := range operands {
+		operands[i] = asNumber(e, types.Uint64)
+	}
 	compute := bitOperators[op]
 	f := &Function{Name: op, Eval: func(a *Arguments) any {
 		if len(a.values) == 1 {

@@ -23,7 +23,7 @@ func coerce(e Expr, to sql.Type) *call {
 	if kindOf(to).isTemporal() && !kindOf(e.Type()).isTemporal() {
 		f = castToTime
 	} else if kindOf(to).isNumber() {
-		e = choosingNumbers(e)
+		e = asNumber(e, to)
 	}
 	c := apply(f, to, e).printedAs("cast(%s as " + castName(to) + ")")
 	c.level = min(levelOf(e), coercible)
@@ -122,8 +122,11 @@ func (b *Builder) Convert(e Expr, to sql.Type) Expr {
 	}
 	c := coerce(e, to)
 	c.written = true
-	if kindOf(to).isInteger() { // which reads a choice's text, unlike any other number: see choosingNumbers
+	// Unlike any other number, these read a choice's text or its date: see asNumber.
+	if from := kindOf(e.Type()); kindOf(to).isInteger() && from.isString() || kindOf(to) == kindYear && from.isTemporal() {
 		c.args[0] = e
+	} else if kindOf(to) == kindYear {
+		c.args[0] = asNumber(e, types.Int64)
 	}
 	switch k := kindOf(to); {
 	case k == kindJSON:

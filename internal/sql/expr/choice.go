@@ -24,8 +24,11 @@ type choice struct {
 	t         sql.Type
 	level     coercibility
 
-	numbers   *choice // see choosingNumbers; it is for binding, so a copy has none
-	isNumbers bool    // of another
+	// These are for asNumber, which is called during binding. So a copy has neither.
+	written []Expr // the results, in their own types
+	loss    loss
+
+	isNumbers bool // asNumber has made it
 }
 
 // Null is the literal NULL.
@@ -35,6 +38,9 @@ var Null = &Literal{T: types.Null}
 // there is one more result than tests if there is an ELSE.
 func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 	if subject != nil {
+		if !every(tests, kind.isInteger) {
+			subject = keepingFraction(subject)
+		}
 		return share(AsComputed(subject), func(subject Expr) (_ Expr, err error) {
 			tests = slices.Clone(tests)
 			for i := range tests {
@@ -62,36 +68,8 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 		c.operands = append(c.operands, condition, results[i])
 	}
 	c.operands = append(c.operands, results[len(tests)])
-	if kindOf(c.t).isString() && slices.ContainsFunc(written, hasOwnNumber) {
-		c.numbers = &choice{operands: slices.Clone(c.operands), t: c.t, level: c.level, isNumbers: true}
-		for i, e := range written {
-			if k := kindOf(e.Type()); k.isTemporal() || k.hasMembers() {
-				e = numeric(e)
-			}
-			c.numbers.operands[min(2*i+1, 2*len(tests))] = coerce(choosingNumbers(e), c.t)
-		}
-	}
+	c.written, c.loss = written, lossOfChoice(written, c.t)
 	return c, nil
-}
-
-// choosingNumbers returns what e stands for where a number is wanted. IF and CASE then read the result that they choose as
-// a number, and not its text: IF(billable, duration, 0) is 13000 for 01:30:00, and not 1. In MySQL, COALESCE does read the text.
-func choosingNumbers(e Expr) Expr {
-	switch e := e.(type) {
-	case *choice:
-		return cmp.Or(e.numbers, e)
-	case *shared:
-		if body := choosingNumbers(e.body); body != e.body {
-			return &shared{e.operand, body, e.mention}
-		}
-	}
-	return e
-}
-
-// hasOwnNumber reports whether e may be another number than its text is.
-func hasOwnNumber(e Expr) bool {
-	k := kindOf(e.Type())
-	return k.isTemporal() || k.hasMembers() || choosingNumbers(e) != e
 }
 
 func (b *Builder) coalesce(candidates []Expr) (Expr, error) {
@@ -329,6 +307,11 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 		}
 		args = slices.Clone(args)
 		for i, e := range args {
+			if v, ok := e.(*UserVariable); ok && kindOf(t).isString() {
+				e = b.variableAsText(v)
+			} else if kindOf(t) == kindDecimal || kindOf(t) == kindFloat {
+				e = keepingFraction(e)
+			}
 			args[i] = decodedFor(collationOf(t), e)
 		}
 		order := OrderOf(compared)

@@ -59,7 +59,7 @@ var encodingFunctions = []*Function{
 	{"bin", "i", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, 10, 2) }},
 	{"oct", "i", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, 10, 8) }},
 	{"conv", "sii", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, a.count(1, 0), a.count(2, 0)) }},
-	{"hex", "x", encoded(false, 2), 0, times(2), toHex},
+	{"hex", "x", hexadecimalText, 0, times(2), toHex},
 	{"unhex", "s", encoded(true, 0.5), MayBeNull, times(1), fromHex},
 	{"to_base64", "s", encoded(false, 1.4), 0, times(1.4), toBase64},
 	{"from_base64", "s", encoded(true, 0.75), MayBeNull, times(2), fromBase64},
@@ -318,3 +318,11 @@ func printAddress(a *Arguments) any {
 	}
 	return text
 }
+
+// hexadecimalText is the Result of HEX, which asks a number for an integer.
+var hexadecimalText = Result{encoded(false, 2).description, func(d *draft) sql.Type {
+	if kindOf(d.args[0].Type()).isNumber() {
+		d.args[0] = asOperand(d.args[0], 'i')
+	}
+	return encoded(false, 2).settle(d)
+}}

@@ -195,6 +195,8 @@ func (b *Builder) build(f *Function, args ...Expr) (Expr, error) {
 	for i, letter := range letters {
 		if letter == 's' || letter == 'S' {
 			d.args[i] = b.asText(args[i])
+		} else {
+			d.args[i] = asOperand(args[i], letter)
 		}
 	}
 	common := b.derive(d.strings()...)
@@ -214,6 +216,7 @@ func (b *Builder) build(f *Function, args ...Expr) (Expr, error) {
 	if d.instead != nil || d.err != nil {
 		return d.instead, d.err
 	}
+	d.keepFractions()
 	if kindOf(d.t) == kindJSON && !b.Uncorrected {
 		d.level = min(d.level, ofRoutine)
 	}

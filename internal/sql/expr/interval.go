@@ -56,6 +56,10 @@ func (b *Builder) AddInterval(start, amount Expr, unitName string, back bool) (E
 	s := shift{unitsOf(unitName), back}
 	if s.units == nil {
 		return nil, errUnknownUnit(unitName)
+	} else if len(s.units) == 1 && s.last().name == "SECOND" {
+		amount = asOperand(amount, 'n')
+	} else if len(s.units) == 1 {
+		amount = asOperand(amount, 'i')
 	}
 	format := "(%s + interval %s "
 	if back {

@@ -23,7 +23,9 @@ type Column struct {
 	Computed bool
 	// Materialized says that MySQL would read it from a temporary table, as for a derived table or GROUP BY, and so assign it as a column.
 	Materialized bool
-	Padding      Padding
+	// Merged says that it is of a view or a derived table, and that MySQL would put Of in its place.
+	Merged  bool
+	Padding Padding
 	// Extreme is the type of the ENUM or SET column whose MIN or MAX it is, if it is one: see Stored.
 	Extreme sql.Type
 }

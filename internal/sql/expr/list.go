@@ -24,7 +24,7 @@ func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
 	}
 	operands := append([]Expr{operand}, list...)
 	if !comparesAlike(operands) {
-		return share(operand, func(operand Expr) (_ Expr, err error) {
+		return share(keepingFraction(operand), func(operand Expr) (_ Expr, err error) {
 			tests := make([]Expr, len(list))
 			for i := 0; i < len(list) && err == nil; i++ {
 				tests[i], err = b.Compare(Equal, operand, list[i])

@@ -226,6 +226,9 @@ const padNumber = "pad_number"
 
 // asText returns what e stands for where a string is wanted.
 func (b *Builder) asText(e Expr) Expr {
+	if v, ok := e.(*UserVariable); ok {
+		return b.variableAsText(v)
+	}
 	padding := PaddingOf(e)
 	if padding == (Padding{}) && e.Type().Type() != sqltypes.Float32 {
 		return e

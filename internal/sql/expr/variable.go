@@ -15,7 +15,7 @@ import (
 // variableUse is what a statement does with a user variable. It is settled once the statement is bound.
 type variableUse struct {
 	assigned sql.Type // by the latest assignment, or nil unless the statement assigns it
-	read     sql.Type // the type that the first read took from an assignment, or nil
+	read     sql.Type // the type that the first read took from an assignment or from a decimal value, or nil
 	later    []Expr   // the assignments that follow that read
 	widened  sql.Type // that holds them all, once WidenVariables has found that the read's type does not
 }
@@ -69,6 +69,13 @@ func (b *Builder) UserVariable(name string) (Expr, error) {
 	if use.assigned != nil && kindOf(use.assigned) != kindNull {
 		t = cmp.Or(use.widened, use.assigned)
 		use.read = cmp.Or(use.read, b.variableType(t))
+	} else if kindOf(t) == kindDecimal { // which in MySQL has 30 places, and so rounds no later value
+		use.read = cmp.Or(use.read, use.widened, b.variableType(t))
+		if use.widened != nil && kindOf(use.widened) == kindDecimal {
+			t = use.widened
+		} else if use.widened != nil {
+			t = decimalType(maxPrecision, maxScale, true)
+		}
 	}
 	return &UserVariable{name, b.variableType(t), use, kindOf(t) == kindNull}, err
 }
@@ -92,12 +99,15 @@ func (b *Builder) variableType(t sql.Type) sql.Type {
 	return stringType(b.connection(), unbounded)
 }
 
-// keepingFraction lets @sum := @sum + price add up, though @sum was an integer at first.
-func keepingFraction(e Expr) Expr {
-	if v, ok := e.(*UserVariable); ok && kindOf(v.t).isInteger() {
-		return &UserVariable{Name: v.Name, t: decimalType(maxPrecision, 0, true), use: v.use}
+// variableAsText lets @list := CONCAT(@list, ',', id) grow, though @list was a number at first.
+func (b *Builder) variableAsText(v *UserVariable) Expr {
+	if !kindOf(v.t).isNumber() {
+		return v
 	}
-	return e
+	t := stringType(b.connection(), unbounded)
+	text := coerce(&UserVariable{Name: v.Name, t: t, use: v.use}, t).printedAs("%s")
+	text.level = ofNumber
+	return text
 }
 
 func (u *UserVariable) Eval(env *Env) (any, error) {

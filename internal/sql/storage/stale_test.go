@@ -181,7 +181,7 @@ func TestOnlyATableWhoseValuesDependOnACorrectedCollationIsRebuilt(t *testing.T)
 	for computed, corrected := range map[string]bool{
 		"v int as (j->'$.a' like s) stored":                   true,
 		"v int as (j->'$.a' like s), w int as (v + 1) stored": true,
-		"key ((locate(s, j->'$.a')))":                         true,
+		"key ((find_in_set(s, j->'$.a')))":                    true,
 		"key ((concat(j->'$.a') = s))":                        true,
 		"key ((regexp_like(j->'$.a', s)))":                    true,
 		"key ((case concat(j->'$.a') when s then 1 end))":     true,

@@ -1,0 +1,128 @@
+package expr
+
+import (
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Where a number is wanted, Varve converts an expression's value, and MySQL asks the expression itself. Two kinds tell those apart:
+//
+//   - IF and CASE ask the result that they choose. IF(billable, duration, 0) is the text 01:30:00, but the number 13000, and not 1.
+//   - A user variable converts the value that it has by now, whatever its type was when the statement began.
+//     And it cuts off a double's fraction, which everything else rounds.
+
+// loss is the set of the numbers that come out wrong if they are converted from an expression's value.
+type loss uint8
+
+const (
+	losesIntegers  loss = 1 << iota
+	losesFractions      // decimals and doubles
+	losesAll            // since the value is no longer the date, the time or the member that it was
+)
+
+func lossOf(e Expr) loss {
+	switch e := e.(type) {
+	case *choice:
+		return e.loss
+	case *shared:
+		return lossOf(e.body)
+	case *UserVariable, *AssignVariable:
+		if kindOf(e.Type()) == kindFloat {
+			return losesIntegers
+		} else if _, isRead := e.(*UserVariable); isRead && kindOf(e.Type()).isInteger() {
+			return losesFractions
+		}
+	case *Column:
+		if e.Merged {
+			return lossOf(e.Of) & losesAll
+		}
+	}
+	return 0
+}
+
+// lossOfChoice takes the results as they were written, and the type that they have in common.
+func lossOfChoice(results []Expr, t sql.Type) (all loss) {
+	for _, e := range results {
+		all |= lossOf(e)
+		switch k := kindOf(e.Type()); {
+		case k.hasMembers(), k.isTemporal() && k != kindOf(t):
+			all |= losesAll
+		case (k == kindDecimal || k == kindFloat) && kindOf(t).isString():
+			all |= losesIntegers
+		}
+	}
+	return all
+}
+
+// asNumber returns what e gives when it is asked for a number of some type. That is e itself, unless converting its value would lose the number.
+func asNumber(e Expr, to sql.Type) Expr {
+	wanted := losesFractions
+	if kindOf(to).isInteger() {
+		wanted = losesIntegers
+	}
+	if lossOf(e)&(wanted|losesAll) == 0 {
+		return e
+	}
+	switch e := e.(type) {
+	case *choice:
+		c := &choice{operands: slices.Clone(e.operands), t: to, level: ofNumber, isNumbers: true}
+		for i, result := range e.written {
+			c.operands[min(2*i+1, len(c.operands)-1)] = coerce(result, to)
+		}
+		return c
+	case *shared:
+		return &shared{e.operand, asNumber(e.body, to), e.mention}
+	case *Column:
+		return apply(lostNumber, to, e)
+	case *UserVariable:
+		if wanted == losesFractions {
+			return &UserVariable{Name: e.Name, t: withAnyFraction, use: e.use}
+		}
+	}
+	return apply(wholePart, types.Float64, e)
+}
+
+var withAnyFraction = decimalType(maxPrecision, 0, true)
+
+// keepingFraction is asNumber for an operand that is read as a decimal or a double without being coerced.
+// It lets @sum := @sum + price add up, though @sum was an integer at first.
+func keepingFraction(e Expr) Expr {
+	if !kindOf(e.Type()).isInteger() {
+		return e
+	}
+	return asNumber(e, withAnyFraction)
+}
+
+// keepFractions is keepingFraction for the numbers that a function reads as doubles. Those such as ROUND go by the type.
+func (d *draft) keepFractions() {
+	for i, letter := range d.letters {
+		if letter == 'n' && (kindOf(d.t) == kindFloat || slices.Contains([]string{"sign", "format", "interval"}, d.name())) {
+			d.args[i] = keepingFraction(d.args[i])
+		}
+	}
+}
+
+// asOperand is asNumber for an argument, given its letter among a Function's Operands.
+func asOperand(e Expr, letter rune) Expr {
+	switch {
+	case letter == 'n' && lossOf(e)&losesAll != 0:
+		return numeric(e)
+	case letter == 'i' && !isBinaryString(e):
+		return asNumber(e, types.Int64)
+	}
+	return e
+}
+
+var (
+	wholePart = &Function{Name: "whole_part", Eval: func(a *Arguments) any { return math.Trunc(a.Float(0)) }}
+	// A column has only the choice's value, and does not know which result that came from.
+	lostNumber = &Function{Name: "lost_number", Eval: func(a *Arguments) any {
+		return a.Fail(sqlerr.Unsupported.New("Reading %.80s as a number is not supported, as it is an IF or a CASE that has given a date, a time or an ENUM "+
+			"another type; add 0 to that result inside the IF or the CASE, or write CAST(... AS CHAR) around it", a.call.args[0]))
+	}}
+)
