@@ -484,7 +484,7 @@ func TestMovingInFindsDifferences(t *testing.T) {
 	unlogged("INSERT INTO t VALUES (3, 'd'); ALTER TABLE keyless MODIFY n BIGINT")
 	m.cutOver(1, "keyless.n")
 	unlogged("ALTER TABLE keyless MODIFY n INT; CREATE UNIQUE INDEX u ON t (v(5), id)")
-	m.cutOver(1, "only the source has a unique key on t .`v`, `id`")
+	m.cutOver(1, "only the source has a unique key on t .`v`.5.,`id`")
 	unlogged("DROP INDEX u ON t")
 	m.inSession("ALTER TABLE t ADD UNIQUE ((id + 1), id)")
 	m.inSession("SET explicit_defaults_for_timestamp = OFF; CREATE TABLE stamped (at TIMESTAMP NOT NULL)")

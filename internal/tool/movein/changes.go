@@ -90,33 +90,42 @@ func (c *comparer) noteChanges(b *batch) {
 	}
 	if b.definition != nil {
 		c.redefined = true
+		seen := map[string]bool{}
 		for _, t := range parse.Lex(b.definition.Text) {
-			c.keys[catalog.Fold(t.Value())] = nil
+			c.suspectFrom(catalog.Fold(t.Value()), seen)
 		}
 	}
 	for _, change := range b.changes {
 		name := catalog.Fold(change.Table)
 		t := c.tables[name]
-		if t == nil {
-			c.suspect(name, nil, false)
+		if t == nil || len(t.columns) != change.Columns {
+			c.suspectFrom(name, map[string]bool{})
 			continue
 		}
-		described := len(t.columns) == change.Columns
 		var keys []string
-		for i := 0; described && i < len(change.rows); i++ {
-			keys = append(keys, keyOf(t, change.rows[i]))
+		for _, row := range change.rows {
+			keys = append(keys, keyOf(t, row))
 		}
-		c.suspect(name, keys, described)
-		c.suspectChildren(t, change, described)
+		c.suspect(name, keys, true)
+		c.suspectChildren(t, change)
 	}
 }
 
-func (c *comparer) suspectChildren(t *table, change change, described bool) {
+// suspectFrom has a table compared anew, and so every table that its cascades can reach. Around DDL, those may have been
+// sought by a description of another time. If that lacks a foreign key, other DDL has named the key's child or its parent.
+func (c *comparer) suspectFrom(name string, seen map[string]bool) {
+	c.suspect(name, nil, false)
+	if t := c.tables[name]; t != nil && !seen[name] {
+		seen[name] = true
+		for _, to := range t.cascades {
+			c.suspectFrom(to.child, seen)
+		}
+	}
+}
+
+func (c *comparer) suspectChildren(t *table, change change) {
 	for _, to := range t.cascades {
-		if !described && change.Flags&inbound.HasOld != 0 {
-			c.suspect(to.child, nil, false)
-			c.doubtBelow(to.child, map[string]bool{})
-		} else if keys := to.keysOf(change); keys != nil {
+		if keys := to.keysOf(change); keys != nil {
 			if child := c.tables[to.child]; child == nil || len(child.key) == 0 { // its differences would add up under one key, and seem to last
 				keys = []string{""}
 			}

@@ -69,7 +69,7 @@ func (f *follower) compareRound(ctx context.Context, final bool) error {
 			return err
 		}
 	}
-	maps.DeleteFunc(f.done.Tables, func(_ string, t *tableComparison) bool { return final && t.Doubted })
+	maps.DeleteFunc(f.done.Tables, func(_ string, t *tableComparison) bool { return final && (t.Doubted || f.CompareAll) })
 	var queries []comparedQuery
 	for name, t := range f.done.Tables {
 		for _, keys := range inChunks(t.Suspects) {
@@ -111,42 +111,19 @@ func (f *follower) compareSchemata(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	theirSchema, err := f.schemaOf(ctx, f.source.server, theirs)
+	if err != nil {
+		return ofSource(err)
+	}
+	ourSchema, err := f.schemaOf(ctx, f.target.server, ours)
+	if err != nil {
+		return err
+	}
 	f.comparer.mu.Lock()
-	f.tables, f.stale, f.otherSchemata = theirs, false, nil
+	f.tables, f.stale, f.otherSchemata = theirs, false, ourSchema.differenceFrom(theirSchema)
 	f.comparer.mu.Unlock()
 	maps.DeleteFunc(f.done.Tables, func(name string, _ *tableComparison) bool { return theirs[name] == nil })
-	sides := map[string]int{}
-	for side, tables := range map[int]map[string]*table{1: theirs, -1: ours} {
-		for name, t := range tables {
-			for _, c := range t.columns {
-				sides[fmt.Sprintf("%s.%s, of type %s, as column %d", name, c.name, c.kind(), c.ordinal+1)] += side
-			}
-			for _, columns := range t.uniques {
-				sides[fmt.Sprintf("a unique key on %s (%s)", name, columns)] += side
-			}
-		}
-	}
-	for _, column := range slices.Sorted(maps.Keys(sides)) {
-		if only, differs := map[int]string{1: "the source", -1: "Varve"}[sides[column]]; differs {
-			f.otherSchemata = fmt.Errorf("only %s has %s", only, column)
-		}
-	}
 	return nil
-}
-
-// kind is as much of a column's definition as all three servers spell alike.
-func (c column) kind() string {
-	kind := strings.Replace(c.dataType, "geometrycollection", "geomcollection", 1)
-	if c.collation != "" && c.collation != "binary" {
-		kind += " " + c.collation
-	}
-	if !c.nullable {
-		kind += " NOT NULL"
-	}
-	if c.stamped {
-		kind += " ON UPDATE CURRENT_TIMESTAMP"
-	}
-	return kind
 }
 
 // comparedQuery is for a table's suspects with some keys, or else for its next range.
@@ -236,6 +213,11 @@ func (s server) addDigests(ctx context.Context, t table, q *comparedQuery, sign 
 	defer conn.Close()
 	var image []byte
 	t.database = s.database
+	for _, c := range t.columns {
+		if strings.Contains(c.declared, "?") { // in a member, whose number may then stand for other text: see checkSpellings
+			t.columns = append(slices.Clip(t.columns), column{computedBy: "CONCAT(" + c.quoted() + ")"})
+		}
+	}
 	err = t.eachRow(ctx, conn, t.columns, q.condition, func(row []driver.Value) error {
 		image, rows = image[:0], rows+1
 		for i, v := range row {

@@ -37,6 +37,8 @@ type Config struct {
 	From, Password string
 	Follow         bool
 	Connections    int
+	// CompareAll has a cutover compare every row, and not only those that the log has changed since they were compared.
+	CompareAll bool
 	// Retrying hears why the work has to be resumed.
 	Retrying func(error)
 }

@@ -22,14 +22,14 @@ type table struct {
 	columns        []column
 	key            []column // of the primary key, or else of a unique one with no NULL; none if it has neither
 	rows, rowBytes int64    // estimates
-	uniques        []string // the columns of each unique index
 	cascades       []cascade
 }
 
 type column struct {
 	ordinal                            int
 	name, dataType, charset, collation string
-	nullable, stamped                  bool
+	declared, extra                    string // its COLUMN_TYPE and its EXTRA
+	nullable                           bool
 	unsignedBits                       int    // of an unsigned integer, or of what is read as one
 	paddedBytes                        int    // of a BINARY
 	computedBy                         string // what to select in its place
@@ -72,21 +72,13 @@ func (s server) tables(ctx context.Context) (map[string]*table, error) {
 	}
 	for _, t := range tables {
 		t.chooseKey(keyParts[t.name])
-		for _, part := range keyParts[t.name] {
-			name := importer.QuoteName(part[0])
-			if part[1] == "1" || t.uniques == nil {
-				t.uniques = append(t.uniques, name)
-			} else {
-				t.uniques[len(t.uniques)-1] += ", " + name
-			}
-		}
 	}
 	return tables, nil
 }
 
 func (t *table) addColumn(row []string) {
 	c := column{ordinal: len(t.columns), name: row[0], dataType: row[1], charset: row[2], collation: row[3], nullable: row[4] == "YES"}
-	c.stamped = strings.Contains(row[7], "on update")
+	c.declared, c.extra = row[5], row[7]
 	switch {
 	case slices.Contains(readAsNumbers, c.dataType):
 		c.unsignedBits = 64

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/tool/importer"
 )
 
@@ -163,7 +165,7 @@ func (t *target) send(ctx context.Context, step *inbound.Step, with settings) er
 	}
 	statements[0] = strings.NewReplacer(`"`, "'", "'", "''").Replace(statements[0]) // the session may have ANSI_QUOTES
 	if step.Definition != nil {
-		statements = append(statements, "USE "+name)
+		statements, step.Definition.Text = append(statements, "USE "+name), withBytesInHex(step.Definition.Text)
 	}
 	for _, statement := range append(statements, string(append(step.Encode([]byte("ALTER DATABASE "+name+" APPLY IMPORT '")), '\''))) {
 		if _, err := conn.ExecContext(ctx, statement); err != nil {
@@ -171,4 +173,18 @@ func (t *target) send(ctx context.Context, step *inbound.Step, with settings) er
 		}
 	}
 	return nil
+}
+
+// withBytesInHex keeps the literals that are not UTF-8, which a step's JSON would spoil. MariaDB shows a binary default so.
+func withBytesInHex(text string) string {
+	if utf8.ValidString(text) {
+		return text
+	}
+	s, edits := statement{tokens: parse.Lex(text)}, parse.Edits{}
+	for i, t := range s.tokens {
+		if t.Kind == parse.String && !utf8.ValidString(t.Text) && s.at(i-1).Is("default", "_binary") {
+			edits[parse.Extent{Start: t.Start, End: t.End()}] = fmt.Sprintf(" x'%x'", t.Value())
+		}
+	}
+	return edits.Apply(text)
 }
