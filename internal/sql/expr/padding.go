@@ -177,6 +177,8 @@ func placesOf(e Expr) int {
 func (c *call) places() int {
 	const placesOfPi = 6
 	switch name := c.name(); {
+	case c.declared != nil && c.declared.Fixed:
+		return c.declared.Places
 	case name == "pi":
 		return placesOfPi
 	case c.f == coercion && !c.written, c.f == negation, name == "abs", name == "greatest", name == "least":
