@@ -83,7 +83,7 @@ Rows that the log names were always right. Every wrong cutover came from a chang
 |---|---|---|
 | `ALTER TABLE other.t EXCHANGE PARTITION p WITH TABLE shop.t` | Passed over as another database's. | It stops the import. |
 | `/*M!100100 TRUNCATE t */` | Our lexer saw a comment. | Both servers log a version comment that they skip as a plain one, so any that is left is SQL. No version need be known. |
-| `CREATE TABLE` with `explicit_defaults_for_timestamp` off | The column lacked `NOT NULL` and `ON UPDATE`. | Those are compared. So are the columns of unique keys. Defaults and other indexes are not. |
+| `CREATE TABLE` with `explicit_defaults_for_timestamp` off | The column lacked `NOT NULL` and `ON UPDATE`. | [Definitions are compared](#comparing-definitions). |
 | A cascade to a row with a stored `HOUR(a_timestamp)` | Varve computed it again, in UTC. Any session in another zone would have. | A cascade computes only the stored values that read what it changes. |
 | A cascade from a `VARCHAR` to a `CHAR`, in `utf8mb4_0900_ai_ci` | MySQL left the children alone, and Varve did not. | The children are compared, so the cutover fails. |
 
@@ -115,6 +115,30 @@ A database that is catching up is too heavy to stay in a shared log, but takes a
 With no neighbours and with four idle ones, 60,000 sales took 5.2 and 6.9 s, and 200,000 took 11.9 and 14.2 s. That looks like a fixed two seconds, so nothing was changed.
 
 These found nothing: savepoints, the statements of gh-ost and pt-online-schema-change, duplicates without a key, and four transactions of 50-100 MB, in each of which the owner and the importer were killed, on three nodes with the feed and two replicas.
+
+## Comparing definitions
+At first only columns' kinds and unique keys were compared, so a cutover passed with another default, length, index or foreign key. A false alarm is costly too: it blocks the cutover, and the user cannot clear it.
+We asked all three servers about 54 odd columns.
+
+| way | what we found |
+|---|---|
+| `COLUMN_DEFAULT` | MySQL's ends at a zero byte, and has a `TIMESTAMP` in the zone of the session that made it. MariaDB's has `?` for `x'ff'`. |
+| `SELECT DEFAULT(c)`, through an outer join or an aggregate | Exact, but in an empty table both give NULL for every `NOT NULL` column. |
+| Varve creates the source's table again, and compares its own two spellings | On paper only. It would cover expressions too, but needs a scratch database, and a commit for each table while writes are stopped. |
+| **The lines of `SHOW CREATE TABLE`** | Chosen. Literals are decoded. Of an expression, only its presence counts. |
+
+Names of keys are left out: where MySQL called an index `b`, Varve called it `b_2`. An index that only Varve has is let pass.
+
+This work found two losses in the copy itself.
+
+- MariaDB shows a binary default as raw bytes, and a step's JSON turned `FF` into U+FFFD. Such a literal is now sent in hexadecimal.
+- Both sources show definitions in `utf8mb3`, so an emoji in an `ENUM` became `?`. Members are copied and were compared by number, so every row changed its text, and the cutover passed.
+  Now a column with a `?` is searched for such a character before the copy, and compared as text too. A member that no row has cannot be told from a real question mark.
+
+**Cascades around DDL.** Children are found by a description of the tables, which may be older or newer than the event. After `DELETE FROM parent; RENAME TABLE parent TO other`, a cutover knew no `parent`, and the DDL did not name the child.
+A history of descriptions would be exact. Instead DDL has every table below those that it names compared anew, which only delays `ready`.
+
+**Writes that are not logged** leave nothing to go by but the rows. `--compare-all` reads them all while writes are stopped. It is off by default, since for terabytes that is the outage which following the log avoids.
 
 ## Types inside documents
 `JSON_OBJECT('d', NOW())` holds a `DATETIME`, in MySQL and in Varve, which equals no string. Both `SELECT` and the log's library give only text, so it came in as a string, and the comparison, of text, passed.
