@@ -26,15 +26,15 @@ import (
 
 // use is a place where a table keeps an expression, with MySQL's code for each way in which one can be wrong there.
 type use struct {
-	what                                        string
-	disallowed, autoIncrement, later, dependent int
+	what                                                string
+	disallowed, stored, autoIncrement, later, dependent int
 }
 
 var (
-	inDefault   = use{"Default value expression of column", 3769, 3768, 3767, 3773}
-	inGenerated = use{"Expression of generated column", 3102, 3109, 3107, 3108}
-	inIndex     = use{"Expression of functional index", 3758, 3754, 0, 3837}
-	inCheck     = use{"Check constraint", 3814, 3818, 0, 3959}
+	inDefault   = use{"Default value expression of column", 3769, 3770, 3768, 3767, 3773}
+	inGenerated = use{"Expression of generated column", 3102, 3763, 3109, 3107, 3108}
+	inIndex     = use{"Expression of functional index", 3758, 3758, 3754, 0, 3837}
+	inCheck     = use{"Check constraint", 3814, 3814, 3818, 0, 3959}
 )
 
 func (u use) fail(number int, owner, problem string, args ...any) {
@@ -74,13 +74,16 @@ func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr
 		call, isCall := node.(sqlparser.FuncExpr)
 		column, isColumn := node.(sqlparser.ColName)
 		_, isSubquery := node.(sqlparser.Subquery)
-		if isSubquery || isCall && (slices.Contains(sessionFunctions, call.Name.Lowered()) || bind.IsStoredCall(e.ctx, &call)) || isColumn && isVariable(column) {
+		if isSubquery || isCall && slices.Contains(sessionFunctions, call.Name.Lowered()) || isColumn && isVariable(column) {
 			u.fail(u.disallowed, owner, "contains a subquery, a variable or a disallowed function")
 		}
 		if isCall && new(expr.Builder).TraitsOf(call.Name.Lowered(), len(call.Exprs))&expr.ActsAsSession != 0 { // it is spatial, and root may come to run it
 			check(e.host.Authorize(e.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}))
 		}
 	})
+	if bind.HasStoredCall(e.ctx, ast) {
+		u.fail(u.stored, owner, "contains a function that is not built in")
+	}
 	bound := e.bind(ast)
 	if u != inDefault && !expr.Deterministic(bound) {
 		u.fail(u.disallowed, owner, "contains a disallowed function")

@@ -100,7 +100,7 @@ func (functionChecker) Statement(ast sqlparser.Statement, in procedure.Variables
 	}
 	if procedure.MayReturnRows(st.AST) {
 		return procedure.ErrResultInFunction
-	} else if st.Is(parse.MayCommit) {
+	} else if st.Is(parse.MayCommit) && !st.Is(parse.Calls) {
 		return ErrEnclosedCommit
 	}
 	return nil
