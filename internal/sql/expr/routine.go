@@ -36,6 +36,22 @@ func IsRoutine(e Expr) bool {
 	return ok && c.declared != nil
 }
 
+// IsOfVariables is Deterministic, but passes over user variables and stored functions. It is false if e may take today's date for a TIME.
+func IsOfVariables(e Expr) bool {
+	return !Contains(e, func(e Expr) bool {
+		if kindOf(e.Type()) == kindSpan {
+			return true
+		}
+		switch e := e.(type) {
+		case *Literal, *Param, *UserVariable, *placeholder:
+			return false
+		case *call:
+			return e.f.Traits&(Varies|ReadsSession) != 0 && !IsRoutine(e)
+		}
+		return !isOperator(e)
+	})
+}
+
 // At returns an argument as it is to be assigned to a parameter.
 func (a *Arguments) At(i int) (any, sql.Type, Padding) {
 	return a.values[i], a.call.args[i].Type(), AssignedPadding(a.call.args[i])

@@ -4,7 +4,6 @@ import (
 	"unique"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -42,11 +41,11 @@ func (pl *Planner) Formula(q *Query, in procedure.Variables) *Formula {
 	return f
 }
 
-// IsPure reports whether its value follows from the routine's variables, so that it needs no transaction and no time.
-func (f *Formula) IsPure() bool {
-	mayTakeTodaysDate := func(e expr.Expr) bool { return types.IsTimespan(e.Type()) }
-	return expr.Deterministic(f.value) && !expr.Contains(f.value, mayTakeTodaysDate)
-}
+// IsPure reports whether its value follows from variables and from the text of functions, so that it needs no rows and no time.
+func (f *Formula) IsPure() bool { return f.query.effects == 0 && expr.IsOfVariables(f.value) }
+
+// CallsFunctions reports whether it depends on a schema.
+func (f *Formula) CallsFunctions() bool { return f.query.database != nil }
 
 // Holds reports whether the plan is right for the values and the settings that there are now.
 func (f *Formula) Holds(ctx *sql.Context) bool {

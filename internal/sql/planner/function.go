@@ -78,6 +78,7 @@ func (c *resolver) findFunction(ctx *sql.Context, name bind.Name) (*bind.Functio
 		q.RowSources = append(q.RowSources, d)
 	}
 	q.CallsWriter, q.routineBytes = q.CallsWriter || stored.Writes, q.routineBytes+int64(len(found.Create))
+	q.effects |= found.Effects
 	found.Runner = stored.runner
 	return found, nil
 }

@@ -7,6 +7,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/exec"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/output"
@@ -36,8 +37,9 @@ type Query struct {
 	CallsWriter bool
 	Tables      []plan.Table
 
-	routineBytes int64 // of its functions' text
-	cached       bool  // it has been given to the Cache
+	effects      bind.Effects // of its functions
+	routineBytes int64        // of their text
+	cached       bool         // it has been given to the Cache
 }
 
 type localName struct{ qualifier, name string }

@@ -24,14 +24,15 @@ const maxFormulas = 256
 
 // evaluate returns a value that the caller must take before it evaluates anything else.
 func (c *call) evaluate(s *scope, e *sqlparser.Expr, toStore bool) (_ *Variable, err error) {
-	formula := c.formulas[e]
+	formula, asked := c.formulas[e]
 	if formula != nil {
 		if v, err := formula.Evaluate(c.ctx); v != nil || err != nil {
 			return v, err
 		}
 	}
-	c.evaluated, formula, err = c.host.Evaluate(c.ctx, e, s, Use{toStore, c.repeats && len(c.formulas) < maxFormulas})
-	if formula != nil {
+	use := Use{toStore, formula != nil || c.repeats && !asked && len(c.formulas) < maxFormulas}
+	c.evaluated, formula, err = c.host.Evaluate(c.ctx, e, s, use)
+	if use.Repeated && err == nil {
 		if c.formulas == nil {
 			c.formulas = map[*sqlparser.Expr]Formula{}
 		}

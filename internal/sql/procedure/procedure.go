@@ -46,7 +46,7 @@ type Host interface {
 	// Hold waits until the statement may hold more working memory, and Release undoes that.
 	Hold(ctx *sql.Context, bytes int64) error
 	Release(bytes int64)
-	// Set assigns to a user variable or a system variable.
+	// Set assigns to a system variable.
 	Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in Variables) error
 	// CleanUp is offered the handler of an error that has ended the transaction. The call fails whatever that does.
 	CleanUp(failure error, handler func())
@@ -76,8 +76,8 @@ type call struct {
 
 	// What runs again finds its scopes and variables at the same addresses, to which its formulas are bound.
 	repeats  bool
-	scopes   map[any]*scope // by the block or the handler
-	formulas map[*sqlparser.Expr]Formula
+	scopes   map[any]*scope              // by the block or the handler
+	formulas map[*sqlparser.Expr]Formula // with nil for an expression that cannot have one
 
 	// These are here only so that no step allocates them.
 	evaluated Variable
@@ -213,6 +213,8 @@ func (c *call) set(s *scope, set *sqlparser.Set) (err error) {
 		v := s.Find(assignment.Name.Qualifier.Name.String(), assignment.Name.Name.String())
 		if v != nil && assignment.Scope == sqlparser.SetScope_None {
 			err = c.assign(s, &assignment.Expr, v)
+		} else if assignment.Scope == sqlparser.SetScope_User {
+			err = c.assignUsers(s, assignment)
 		} else {
 			err = c.host.Set(c.ctx, assignment, s)
 		}
@@ -221,6 +223,15 @@ func (c *call) set(s *scope, set *sqlparser.Set) (err error) {
 		}
 	}
 	return c.raiseWarning(s)
+}
+
+func (c *call) assignUsers(s *scope, assignment *sqlparser.SetVarExpr) error {
+	v, err := c.evaluate(s, &assignment.Expr, false)
+	if err != nil {
+		return err
+	}
+	c.ctx.GetLastQueryInfo().RowCount.Store(0)
+	return Assign(c.ctx, nil, "@"+assignment.Name.Name.Lowered(), Variable{Value: v.take(), Type: v.Type})
 }
 
 func (c *call) assign(s *scope, e *sqlparser.Expr, targets ...*Variable) error {

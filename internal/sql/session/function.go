@@ -156,14 +156,20 @@ func (h *routineHost) runFunction(ctx *sql.Context, f *calledFunction) (any, err
 type formula struct {
 	*planner.Formula
 	host    *routineHost
+	madeIn  attempt
 	toStore bool
 	result  procedure.Variable
 }
 
+// attempt changes whenever a transaction ends or starts again. Until then, the schema that was last read still serves.
+type attempt struct{ ended, restarts int }
+
+func (tx *txnManager) attempt() attempt { return attempt{tx.ended, tx.log.restarts} }
+
 // Evaluate does what little routineHost.Evaluate must do for every expression.
 func (f *formula) Evaluate(ctx *sql.Context) (_ *procedure.Variable, err error) {
 	h := f.host
-	if h.run.fatal != nil || h.reads.failure() != nil || !f.Holds(ctx) {
+	if h.run.fatal != nil || h.reads.failure() != nil || !f.Holds(ctx) || f.CallsFunctions() && f.madeIn != h.tx.attempt() {
 		return nil, nil
 	}
 	phase := h.run.phase
@@ -185,5 +191,5 @@ func (s *Session) runByItself(ctx *sql.Context, ast sqlparser.Statement) error {
 		s.run.signalled.Code = s.warnings.LastError
 	}
 	_, err := procedure.Call(ctx, s.routines, &sqlparser.ProcedureSpec{Body: ast}, sql.Collation_Default, nil, func() func() { return func() {} })
-	return countingNoRows(ctx, err)
+	return err
 }

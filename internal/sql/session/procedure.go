@@ -373,7 +373,7 @@ func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure
 	}
 	// All that is enclosed has one transaction, one schema and one NOW().
 	if bound := h.queries.planner.Formula(q, in); bound != nil && (h.run.enclosed || bound.IsPure()) {
-		return v, &formula{bound, h, use.ToStore, procedure.Variable{Type: v.Type, Padding: v.Padding}}, nil
+		return v, &formula{bound, h, h.tx.attempt(), use.ToStore, procedure.Variable{Type: v.Type, Padding: v.Padding}}, nil
 	}
 	return v, nil, nil
 }
