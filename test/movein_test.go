@@ -356,7 +356,7 @@ func TestMovingInActsAsAReplica(t *testing.T) {
 			CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE ON UPDATE CASCADE);
 			CREATE TRIGGER trails AFTER INSERT ON parent FOR EACH ROW INSERT INTO trail VALUES (1);
 			INSERT INTO parent VALUES (1), (2), (3); INSERT INTO child SELECT * FROM parent;
-			CREATE DATABASE other; CREATE TABLE other.parent (id INT, t TEXT, FULLTEXT (t)); CREATE TABLE other.plain (id INT) ENGINE MyISAM`)
+			CREATE DATABASE other; CREATE TABLE other.parent (id INT, t TEXT CHARSET gbk); CREATE TABLE other.plain (id INT) ENGINE MyISAM`)
 		importer := m.start("--follow").untilItSays(readyForCutover)
 		for _, statements := range []string{
 			"DELETE FROM parent WHERE id = 1; UPDATE parent SET id = 9 WHERE id = 2; SET foreign_key_checks = 0; DELETE FROM parent WHERE id = 3",
@@ -428,7 +428,7 @@ func TestMovingInStopsBeforeAGap(t *testing.T) {
 			{"XA START 'x'; UPDATE t SET n = 3; XA END 'x'; XA PREPARE 'x'; XA ROLLBACK 'x'", "XA"},
 			{"CREATE DATABASE far; RENAME TABLE t TO far.t", "spans two databases"},
 			{"CREATE DATABASE past; CREATE TABLE past.t LIKE t; ALTER TABLE past.t PARTITION BY HASH (id); ALTER TABLE past.t EXCHANGE PARTITION p0 WITH TABLE t", "spans two databases"},
-			{"CREATE TABLE u (t TEXT, FULLTEXT (t))", "FULLTEXT"},
+			{"CREATE TABLE u (t TEXT, FULLTEXT (t) WITH PARSER ngram)", "ngram"},
 			{"SET sql_log_bin = 0; INSERT INTO t (id) VALUES (2); SET sql_log_bin = 1; FLUSH BINARY LOGS; CREATE TABLE u (id INT); DELETE FROM t", "lacks a row"},
 		} {
 			m := newMoving(t, old, node, fmt.Sprint("shop", i))
@@ -551,10 +551,10 @@ func TestMovingInWaitsForWritesThatAreStillToCome(t *testing.T) {
 func TestMovingInListsEveryProblem(t *testing.T) {
 	t.Parallel()
 	m := newMoving(t, startOldMySQL(t, "--binlog-format=MIXED", "--binlog-row-image=MINIMAL"), startLoneNode(t), "shop")
-	m.inSession(`CREATE TABLE fine (id INT); CREATE TABLE searched (t TEXT, FULLTEXT (t)); CREATE TABLE regional (t TEXT CHARSET gbk); CREATE TABLE plain (id INT) ENGINE MyISAM;
+	m.inSession(`CREATE TABLE fine (id INT); CREATE TABLE searched (t TEXT, FULLTEXT (t) WITH PARSER ngram); CREATE TABLE regional (t TEXT CHARSET gbk); CREATE TABLE plain (id INT) ENGINE MyISAM;
 		CREATE FUNCTION unit() RETURNS INT DETERMINISTIC RETURN 1; CREATE VIEW ones AS SELECT unit(); CREATE EVENT daily ON SCHEDULE EVERY 1 DAY DO SET @a = 1;
 		CREATE USER mover, guarded IDENTIFIED BY 'p'; GRANT SELECT, SHOW VIEW, EVENT, RELOAD ON *.* TO mover`)
-	problems := []string{"table searched: .*FULLTEXT", "table regional: .*gbk", "table plain: it is MyISAM", "function unit", "view ones", "event daily",
+	problems := []string{"table searched: .*ngram", "table regional: .*gbk", "table plain: it is MyISAM", "function unit", "view ones", "event daily",
 		"binlog_format: it is 'MIXED'", "binlog_row_image", "privilege TRIGGER", "privilege REPLICATION SLAVE", "privilege REPLICATION CLIENT"}
 	for _, flag := range []string{"--dry-run", "--follow"} {
 		if out := m.start(flag, "--from", "mysql://mover@"+m.old.address+"/old_shop").expect(1, problems...); strings.Contains(out, "table fine") {

@@ -79,14 +79,7 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		}
 		return b.scalar(s, ast[0])
 	case *sqlparser.Subquery:
-		rel := b.subquery(s, ast)
-		if len(rel.columns) != 1 {
-			fail(operandColumns(1))
-		}
-		if row, ok := givenRow(rel); ok {
-			return row.value
-		}
-		return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: expr.WithoutMembers(nullable(rel.columns[0].Column)), Truth: rel.columns[0].truth}
+		return b.scalarSubquery(s, ast)
 	case *sqlparser.ExistsExpr:
 		return &plan.Subquery{Kind: plan.Exists, Plan: b.subquery(s, ast.Subquery).node}
 	case *sqlparser.ComparisonExpr:
@@ -105,6 +98,8 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		return b.defaultOf(s, &sqlparser.ColName{Name: sqlparser.NewColIdent(ast.ColName)})
 	case parse.DefaultOf:
 		return b.defaultOf(s, ast.ColName)
+	case *sqlparser.MatchExpr:
+		return b.match(s, ast)
 	case *sqlparser.IsExpr:
 		return b.isNullOrZeroDate(s, ast)
 	case *sqlparser.ValuesFuncExpr: // outside ON DUPLICATE KEY UPDATE
@@ -114,6 +109,17 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		refuse("%s is not supported here", sqlparser.String(ast))
 	}
 	return nil
+}
+
+func (b *binder) scalarSubquery(s *scope, ast *sqlparser.Subquery) expr.Expr {
+	rel := b.subquery(s, ast)
+	if len(rel.columns) != 1 {
+		fail(operandColumns(1))
+	}
+	if row, ok := givenRow(rel); ok {
+		return row.value
+	}
+	return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: expr.WithoutMembers(nullable(rel.columns[0].Column)), Truth: rel.columns[0].truth}
 }
 
 // isNullOrZeroDate binds IS NULL in a WHERE, of a DATE or DATETIME column that is declared NOT NULL.

@@ -79,6 +79,6 @@ func mayOrder(scan *plan.Scan, keys, constant plan.ColumnSet) bool {
 				break
 			}
 		}
-		return !ix.Invisible && keys.Within(leading)
+		return ix.Kind == plan.Ordinary && !ix.Invisible && keys.Within(leading)
 	})
 }

@@ -210,8 +210,6 @@ func (t translator) function(e sqlparser.Expr) (expr.Expr, error) {
 			return t.build.AddInterval(args[1], args[0], e.Unit, false)
 		}
 		return t.build.TimestampDiff(e.Unit, args[0], args[1])
-	case *sqlparser.MatchExpr:
-		return nil, sqlerr.Unsupported.New("MATCH ... AGAINST is not supported; use LIKE or REGEXP")
 	}
 	return nil, unknownSyntax(e)
 }

@@ -149,9 +149,9 @@ type Guard struct {
 //
 // The version also covers the keys and rows of the tables described. Each is written only
 // where older releases would go wrong: 2 for a table with a Padded index, 3 for one with Semantics,
-// 4 for one with an index of WholeStrings, 5 for one with a Counted index.
+// 4 for one with an index of WholeStrings, 5 for one with a Counted index, 6 for one with an index that is not ordinary.
 const (
-	version     = 5
+	version     = 6
 	headerBytes = 9
 )
 
@@ -163,7 +163,9 @@ func Encode(description any) kv.Value {
 	}
 	needed := byte(1)
 	if e, ok := description.(Entry); ok && e.Table != nil {
-		if slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.Counted }) {
+		if !e.Table.HasOnlyOrdinaryIndexes() {
+			needed = 6
+		} else if slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.Counted }) {
 			needed = 5
 		} else if slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.WholeStrings }) {
 			needed = 4

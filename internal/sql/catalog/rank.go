@@ -8,6 +8,7 @@ const (
 	UniqueWithNulls
 	UniqueOnPrefixWithNulls
 	NotUnique
+	OfWords
 )
 
 // IndexRank returns the rank of one of a table's indexes.
@@ -20,6 +21,8 @@ func IndexRank(def *Table, ix Index) int {
 	switch {
 	case ix.Name == PrimaryName:
 		return IsPrimary
+	case ix.FullText != 0:
+		return OfWords
 	case !ix.Unique:
 		return NotUnique
 	case prefixed && nullable:

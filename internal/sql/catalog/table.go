@@ -76,6 +76,9 @@ type Index struct {
 	Invisible bool   `json:"invisible,omitempty"` // it is kept up, and no query uses it
 	Implicit  bool   `json:"implicit,omitempty"`  // it was made for a foreign key, and gives way to any other that serves
 
+	// FullText is the fulltext.Version by which a FULLTEXT index splits words. It is 0 for any other.
+	FullText int `json:"fullText,omitempty"`
+
 	// Padded says that its keys leave out trailing spaces where a column's collation
 	// does. Only an index from before version 2 has such a column and is not.
 	Padded bool `json:"padded,omitempty"`
@@ -114,7 +117,15 @@ type Part struct {
 // SameKeys reports whether two indexes of one table would hold the same keys.
 func (ix *Index) SameKeys(other *Index) bool {
 	same := func(a, b Part) bool { return a.Column == b.Column && a.Prefix == b.Prefix }
-	return ix.Unique == other.Unique && slices.EqualFunc(ix.Parts, other.Parts, same)
+	return ix.Unique == other.Unique && ix.FullText == other.FullText && slices.EqualFunc(ix.Parts, other.Parts, same)
+}
+
+// IsOrdinary reports whether each row has one entry, which is in the order of the parts.
+func (ix *Index) IsOrdinary() bool { return ix.FullText == 0 }
+
+// HasOnlyOrdinaryIndexes reports whether release 0.2.0 could keep up all the indexes.
+func (t *Table) HasOnlyOrdinaryIndexes() bool {
+	return !slices.ContainsFunc(t.Indexes, func(ix Index) bool { return !ix.IsOrdinary() })
 }
 
 // Has reports whether the column is part of the index.

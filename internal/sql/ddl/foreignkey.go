@@ -119,7 +119,7 @@ func indexOn(t *catalog.Table, columns []string) *catalog.Index {
 		matches := func(p catalog.Part, column string) bool {
 			return p.Prefix == 0 && t.ColumnNamed(column) == t.ColumnWithID(p.Column)
 		}
-		if len(parts) >= len(columns) && slices.EqualFunc(parts[:len(columns)], columns, matches) {
+		if ix.IsOrdinary() && len(parts) >= len(columns) && slices.EqualFunc(parts[:len(columns)], columns, matches) {
 			return &t.Indexes[i]
 		}
 	}

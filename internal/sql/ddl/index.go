@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/fulltext"
 	"github.com/varvedb/varve/internal/sql/parse"
 )
 
@@ -132,6 +133,9 @@ func (e *edit) addIndexes(clauses []*parse.IndexClause) {
 			continue
 		}
 		ix := catalog.Index{Name: catalog.PrimaryName, Unique: clause.Unique, Using: clause.Using, Invisible: clause.Invisible}
+		if clause.FullText {
+			ix.FullText = fulltext.Version
+		}
 		if !clause.Primary {
 			ix.Name = checkIndexName(cmp.Or(clause.Name, e.freeIndexName(e.stemOf(clause.Parts[0]), clauses)))
 		}
@@ -172,7 +176,7 @@ func (e *edit) addIndex(ix catalog.Index) {
 func (e *edit) supersede(by catalog.Index) {
 	e.To.Indexes = slices.DeleteFunc(e.To.Indexes, func(old catalog.Index) bool {
 		implicit := old.Implicit || !old.Unique && strings.EqualFold(old.Name, by.Name) && e.find(parse.ForeignKeyObject, old.Name) >= 0
-		return implicit && len(by.Parts) >= len(old.Parts) && old.SameKeys(&catalog.Index{Parts: by.Parts[:len(old.Parts)]})
+		return implicit && by.IsOrdinary() && len(by.Parts) >= len(old.Parts) && old.SameKeys(&catalog.Index{Parts: by.Parts[:len(old.Parts)]})
 	})
 }
 
@@ -223,6 +227,8 @@ func checkPart(ix *catalog.Index, c *catalog.Column, prefix int) int {
 	switch {
 	case types.IsJSON(t):
 		fail(errJSONInIndex.New("JSON column '%s' supports indexing only via generated columns on a specified JSON path.", c.Name))
+	case ix.FullText != 0:
+		return 0
 	case prefix == 0 && types.IsTextBlob(t) && !c.ForIndex && (!ix.Unique || ix.Name == catalog.PrimaryName): // MariaDB too lets a unique one be whole
 		fail(errNeedsPrefix.New("BLOB/TEXT column '%s' used in key specification without a key length", c.Name))
 	case prefix == 0:
@@ -242,6 +248,8 @@ func (e *edit) checkIndexes() {
 	for i, ix := range t.Indexes {
 		if t.IndexNamed(ix.Name) != i {
 			fail(errDuplicateIndex.New("Duplicate key name '%s'", ix.Name))
+		} else if ix.FullText != 0 {
+			e.checkFullText(ix)
 		}
 	}
 	if t.Indexes[0].Invisible {

@@ -133,7 +133,7 @@ func indexDefinition(def *catalog.Table, ix catalog.Index) string {
 			choose(part.Prefix > 0, fmt.Sprintf("(%d)", part.Prefix), "") + choose(part.Descending, " DESC", "")
 	}, ",")
 	return words(
-		choose(ix.Name == catalog.PrimaryName, "PRIMARY KEY", choose(ix.Unique, "UNIQUE KEY ", "KEY ")+quoteName(ix.Name)),
+		choose(ix.Name == catalog.PrimaryName, "PRIMARY KEY", choose(ix.Unique, "UNIQUE KEY ", choose(ix.FullText != 0, "FULLTEXT KEY ", "KEY "))+quoteName(ix.Name)),
 		"("+parts+")",
 		choose(ix.Using != "", "USING "+ix.Using, ""),
 		choose(ix.Comment != "", "COMMENT "+quoteString(ix.Comment), ""),

@@ -112,15 +112,15 @@ var statistics = &listing{
 			size, _, err = o.Table.Size(o.in.ctx)
 		}
 		for _, ix := range indexesInOrder(def) {
-			unique, nonUnique := catalog.IndexRank(def, ix) != catalog.NotUnique, 1
+			unique, nonUnique := catalog.IndexRank(def, ix) < catalog.NotUnique, 1
 			if unique {
 				nonUnique = 0
 			}
 			for i, part := range ix.Parts {
 				c := def.Columns[def.ColumnWithID(part.Column)]
-				rows = append(rows, row{theCatalog, o.in.name, o.name, nonUnique, o.in.name, ix.Name, i + 1, when(!c.ForIndex, c.Name), choose(part.Descending, "D", "A"),
-					when(unique && i == len(ix.Parts)-1 || size == 0, size), orNull(part.Prefix), nil, choose(c.Nullable, "YES", ""), "BTREE", "", ix.Comment,
-					yesOrNo(!ix.Invisible), when(c.ForIndex, unenclosed(c.Generated))})
+				rows = append(rows, row{theCatalog, o.in.name, o.name, nonUnique, o.in.name, ix.Name, i + 1, when(!c.ForIndex, c.Name),
+					when(ix.FullText == 0, choose(part.Descending, "D", "A")), when(unique && i == len(ix.Parts)-1 || size == 0, size), orNull(part.Prefix), nil,
+					choose(c.Nullable, "YES", ""), choose(ix.FullText == 0, "BTREE", "FULLTEXT"), "", ix.Comment, yesOrNo(!ix.Invisible), when(c.ForIndex, unenclosed(c.Generated))})
 			}
 		}
 		return rows, err
@@ -128,7 +128,7 @@ var statistics = &listing{
 }
 
 func uniqueIndexes(def *catalog.Table) []catalog.Index {
-	return slices.DeleteFunc(indexesInOrder(def), func(ix catalog.Index) bool { return catalog.IndexRank(def, ix) == catalog.NotUnique })
+	return slices.DeleteFunc(indexesInOrder(def), func(ix catalog.Index) bool { return catalog.IndexRank(def, ix) >= catalog.NotUnique })
 }
 
 var tableConstraints = &listing{

@@ -219,6 +219,8 @@ func accessType(n *plan.Scan) string {
 		return "ALL"
 	case len(n.Paths) > 1:
 		return "index_merge"
+	case n.Paths[0].Index.Kind == plan.FullText:
+		return "fulltext"
 	case !n.Constrained():
 		return "index"
 	}
@@ -287,6 +289,9 @@ func refOf(value expr.Expr) string {
 
 // keyLength returns the bytes that MySQL would have in the parts that a path uses. People tell from it how many those are.
 func keyLength(schema *plan.Schema, path plan.Path) (bytes int) {
+	if path.Index.Kind == plan.FullText {
+		return 0
+	}
 	parts := 0
 	for _, r := range path.Ranges {
 		used := r.Skip + len(r.Equal)

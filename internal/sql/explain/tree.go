@@ -166,7 +166,7 @@ func describeScan(n *plan.Scan) string {
 	}
 	text := map[string]string{
 		"const": "single-row index lookup", "eq_ref": "single-row index lookup", "ref": "index lookup",
-		"range": "index range scan", "index": "index scan", "index_merge": "union of index ranges",
+		"range": "index range scan", "index": "index scan", "index_merge": "union of index ranges", "fulltext": "full-text index search",
 	}[accessType(n)]
 	if isCovered(n) {
 		text = strings.Replace(text, "index", "covering index", 1)

@@ -83,6 +83,15 @@ func (b *Builder) fold(e Expr) (_ value, ok bool) {
 	return value{v, e.Type()}, err == nil && v != nil
 }
 
+// ConstantNumber returns the value of an expression of constants, if that is a number. It pins the Params in it.
+func ConstantNumber(ctx *sql.Context, e Expr) (float64, bool) {
+	x, ok := (&Builder{Ctx: ctx}).fold(e)
+	if !ok || !kindOf(x.t).isNumber() {
+		return 0, false
+	}
+	return Approximate(x.v, x.t), true
+}
+
 // MayOutgrowItsType reports whether e may have more digits than its type allows for. A sum or a product that needs
 // over 65 has a type of 65, and the types of what is made from it are then too narrow as well. A CAST cuts its value down.
 func MayOutgrowItsType(e Expr) bool {
@@ -173,6 +182,8 @@ func sameNode(a, b Expr) bool {
 	case *call:
 		b := b.(*call)
 		return a.f.Name == b.f.Name && a.format == b.format && sameSort(a.t, b.t) && (a.collation == b.collation || !strings.Contains(a.letters, "S"))
+	case *Match:
+		return a.isLike(b.(*Match))
 	case *UserVariable:
 		return a.Name == b.(*UserVariable).Name
 	case *SystemVariable:
@@ -201,6 +212,8 @@ func neverIs(truth bool, e Expr, isNull func(ColumnID) bool) bool {
 		return truth && each(e.Operands) || !truth && one(e.Operands)
 	case *Not:
 		return neverIs(!truth, e.Operand, isNull)
+	case *Match:
+		return truth && e.lacksText(isNull)
 	case *IsNull:
 		return !truth && yieldsNull(e.Operand, isNull)
 	case *Between:

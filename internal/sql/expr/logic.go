@@ -37,6 +37,8 @@ func IsCondition(e Expr) bool {
 		return e == True || e == False
 	case *call:
 		return e.f.Traits&truthValued != 0
+	case *Match:
+		return e.Truth
 	case *once:
 		return IsCondition(e.operand)
 	case *shared:
@@ -52,6 +54,10 @@ func Condition(e Expr) (Expr, error) {
 	k := kindOf(e.Type())
 	if IsCondition(e) || k == kindNull {
 		return e, nil
+	} else if m, ok := e.(*Match); ok {
+		truth := *m
+		truth.Truth = true
+		return &truth, nil
 	} else if k == kindJSON {
 		return &Comparison{NotEqual, e, steady(asMember(&Literal{int64(0), types.Int64})), documentOrder{}}, nil
 	} else if !k.isNumber() {

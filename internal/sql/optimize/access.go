@@ -62,7 +62,7 @@ func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) 
 	narrowing, _ := partition(routes, func(r route) bool { return len(r.used) > 0 })
 	var best choice
 	var narrows bool
-	for _, r := range a.meeting(g, routes, rows) {
+	for _, r := range a.meeting(g, ranked(routes, g), rows) {
 		if c := a.choose(r, rows, g, narrowing); best.build == nil || c.cost < best.cost {
 			best, narrows = c, len(r.used) > 0
 		}
@@ -199,6 +199,9 @@ func (a *access) routes(g goal) []route {
 }
 
 func enforcedBy(index *plan.Index, used []*term) []*term {
+	if index.Kind == plan.FullText {
+		return used
+	}
 	if !index.Exact {
 		return nil
 	}

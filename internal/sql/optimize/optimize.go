@@ -77,6 +77,7 @@ var Passes = []Pass{
 	{realStatistics, nil}, // without it they are made up, so that tests on small tables meet the plans for large ones
 	{"search", (*optimizer).searchStatement},
 
+	{"index-ranking", (*optimizer).rankInIndex},
 	{"prune", (*optimizer).prune}, // again, for the columns that only an exact range reads
 	{"top-n", (*optimizer).boundSorts},
 	{"cache-subqueries", (*optimizer).cacheSubqueries},

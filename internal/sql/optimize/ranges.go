@@ -31,6 +31,9 @@ type term struct {
 	// vague says that with the sample values its range leaves out nothing, as with LIKE '%a'.
 	vague bool
 
+	// searches is the FULLTEXT index of a MATCH. Such a term is about no one column, and its point is the query.
+	searches *plan.Index
+
 	arms [][]*term
 }
 
@@ -39,7 +42,7 @@ func (t *term) fixes(ordinal int) bool { return len(t.points) == 1 && t.ordinal 
 
 // termsOf returns what conditions say about the columns of a scan.
 func (o *optimizer) termsOf(scan *plan.Scan, conditions []expr.Expr) []*term {
-	p := &termParser{scan: scan, own: outputsOf(scan), keyed: o.keyedColumns(scan)}
+	p := &termParser{ctx: o.env.Ctx, scan: scan, own: outputsOf(scan), keyed: o.keyedColumns(scan)}
 	written := p.all(conditions, 0)
 	terms := slices.Clone(written)
 	// What is said of a column holds for another that is equal to it.
@@ -71,6 +74,7 @@ func (o *optimizer) keyedColumns(scan *plan.Scan) []plan.ScanColumn {
 }
 
 type termParser struct {
+	ctx   *sql.Context
 	scan  *plan.Scan
 	own   plan.ColumnSet
 	keyed []plan.ScanColumn
@@ -167,6 +171,8 @@ func (p *termParser) parse(c expr.Expr, depth int) []*term {
 			t.points = append(t.points, plan.Point{Value: c.List[i]})
 		}
 		return []*term{t}
+	case *expr.Match:
+		return []*term{p.match(c)}
 	case *expr.Like:
 		return []*term{p.like(c)}
 	case *expr.IsNull:
@@ -215,6 +221,9 @@ func locatesExactly(column, value sql.Type) bool {
 }
 
 func (p *termParser) comparison(operand expr.Expr, op expr.Op, value expr.Expr) *term {
+	if m, ok := operand.(*expr.Match); ok {
+		return p.relevanceAbove(m, op, value)
+	}
 	t := p.on(operand, value)
 	if t == nil {
 		return nil
@@ -309,6 +318,9 @@ const maxCombinations = 10_000
 
 // rangeOf returns the narrowest range that the terms allow, leaving ORs aside, and the terms that it uses.
 func rangeOf(index *plan.Index, terms []*term) (r plan.Range, used []*term) {
+	if index.Kind == plan.FullText {
+		return searchOf(index, terms)
+	}
 	combinations := 1
 	for _, part := range index.Parts {
 		var fewest *term

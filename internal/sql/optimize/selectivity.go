@@ -102,7 +102,7 @@ func (e *estimator) distinctValues(value expr.Expr) float64 {
 		return 0
 	}
 	for _, index := range from.table.table.Schema().Indexes {
-		if len(index.Parts) > 0 && index.Parts[0] == from.ordinal {
+		if index.Kind == plan.Ordinary && len(index.Parts) > 0 && index.Parts[0] == from.ordinal {
 			return max(from.table.rows()/from.table.rowsPerKey(index, 1), 1)
 		}
 	}

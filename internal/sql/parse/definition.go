@@ -126,6 +126,7 @@ type ColumnClause struct {
 type IndexClause struct {
 	Name                                    string
 	Primary, Unique, Invisible, IfNotExists bool
+	FullText                                bool
 	Parts                                   []KeyPart
 	Using, Comment                          string
 }

@@ -61,13 +61,15 @@ func (g *grammar) definition() Definition {
 		return g.createIndex(&IndexClause{})
 	case g.take("create unique index"):
 		return g.createIndex(&IndexClause{Unique: true})
+	case g.take("create fulltext index"):
+		return g.createIndex(&IndexClause{FullText: true})
 	case g.take("drop index"):
 		return g.dropIndex()
 	case g.take("rename table"), g.take("rename tables"):
 		return g.renameTables()
 	case g.take("create temporary table"):
 		g.refuse("Temporary tables are not supported; use WITH, or an ordinary table")
-	case g.at(0).Is("create") && g.at(1).Is("fulltext", "spatial", "vector") && g.at(2).Is("index"):
+	case g.at(0).Is("create") && g.at(1).Is("spatial", "vector") && g.at(2).Is("index"):
 		g.refuseIndex()
 	case g.take("drop"):
 		return g.drop()

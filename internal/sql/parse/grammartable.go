@@ -64,7 +64,9 @@ func (g *grammar) key() bool {
 		g.fail()
 	case g.take("key"), g.take("index"):
 		g.index(&IndexClause{})
-	case g.take("fulltext"), g.take("spatial"), g.take("vector key"), g.take("vector index"):
+	case g.takeOne("fulltext key", "fulltext index", "fulltext") != "":
+		g.index(&IndexClause{FullText: true})
+	case g.take("spatial"), g.take("vector key"), g.take("vector index"):
 		g.refuseIndex()
 	default:
 		return false
@@ -72,7 +74,7 @@ func (g *grammar) key() bool {
 	return true
 }
 
-func (g *grammar) refuseIndex() { g.refuse("FULLTEXT, SPATIAL and VECTOR indexes are not supported") }
+func (g *grammar) refuseIndex() { g.refuse("SPATIAL and VECTOR indexes are not supported") }
 
 func (g *grammar) index(ix *IndexClause) {
 	ix.IfNotExists = g.take("if not exists")
@@ -104,10 +106,15 @@ func (g *grammar) keyParts(ix *IndexClause) {
 
 func (g *grammar) indexOptions(ix *IndexClause) {
 	for {
-		switch g.takeOne("using", "type", "comment", "visible", "invisible", "key_block_size", "engine_attribute", "secondary_engine_attribute") {
+		switch g.takeOne("using", "type", "comment", "visible", "invisible", "with parser", "key_block_size", "engine_attribute", "secondary_engine_attribute") {
 		case "":
 			return
+		case "with parser":
+			g.refuse("WITH PARSER is not supported, and so neither ngram nor MeCab is; store the text with spaces between its words")
 		case "using", "type":
+			if ix.FullText {
+				g.fail()
+			}
 			if g.expect("btree", "hash") == "btree" { // InnoDB forgets the other
 				ix.Using = "BTREE"
 			}

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/fulltext"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -48,6 +49,11 @@ type Generator interface {
 	// Distrusts reports whether another release may have given an index other keys than its rows have now. No answer may depend on it.
 	// sought returns the values of which a column must have one, or nil if it may have any. Only rows that have one count.
 	Distrusts(ctx *sql.Context, index *Index, sought func(ordinal int) []any) bool
+}
+
+// Searcher is a Table that may have FullText indexes.
+type Searcher interface {
+	Corpus(index *Index) expr.Corpus
 }
 
 // Prefetcher gathers the keys that a scan would read under different outer rows. It adds
@@ -96,9 +102,21 @@ type TableColumn struct {
 	Generated     string // the SQL that computes it, if any does
 }
 
+// IndexKind says what a Range of an index means.
+type IndexKind uint8
+
+const (
+	// Ordinary indexes are searched for the values of their parts.
+	Ordinary IndexKind = iota
+	// FullText indexes take a Range of one Point, which is a query. A Read yields just
+	// the rows that match it, with the most relevant first if the scan has no other Range.
+	FullText
+)
+
 // Index describes an index.
 type Index struct {
 	Name string
+	Kind IndexKind
 	// Parts are the ordinals of the columns that a Range can constrain, in key order. For an
 	// index that is not unique they go on past the Declared ones, into the primary key.
 	Parts    []int
@@ -193,6 +211,8 @@ type Path struct {
 	BothEnds bool
 	// Sorted asks for the rows in the order of Index.SortedParts. It is only for a scan that skips locked rows.
 	Sorted bool
+	// RankedBy, if it has a Value, is another query by whose relevance the rows of a FullText index are to come. It is constant.
+	RankedBy Point
 }
 
 // Range gives values for an index's first parts, and then bounds for the next. Its
@@ -216,6 +236,7 @@ func (r Range) IsBounded() bool { return r.NotNull || len(r.Low)+len(r.High) > 0
 type Point struct {
 	Value       expr.Expr
 	MatchesNull bool
+	Mode        fulltext.Mode // of a query
 }
 
 // Bound is one end of a range. If it is NULL, the range is empty.

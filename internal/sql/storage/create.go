@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
@@ -66,6 +67,11 @@ func (d *Database) allocateIndexes(ctx *sql.Context, tx *txn.Txn, t *catalog.Tab
 
 // checkTable refuses a description that could not be used once it was stored. The layout has its rules bound.
 func (d *Database) checkTable(ctx *sql.Context, t *catalog.Table) (*layout, error) {
+	if !t.HasOnlyOrdinaryIndexes() {
+		if err := d.m.DB().ClusterVersion().Require(version.Release030, "A FULLTEXT index"); err != nil {
+			return nil, err
+		}
+	}
 	l, err := newLayout(d.name, t)
 	if err == nil {
 		err = l.suitsZone(ctx)

@@ -136,7 +136,7 @@ func (l *layout) indexOn(ordinals []int) (_ *index, order []int) {
 		missing := len(ordinals)
 		for _, p := range ix.keyParts {
 			at := slices.Index(ordinals, p.ordinal)
-			if at < 0 {
+			if at < 0 || planned.Kind != plan.Ordinary {
 				break
 			} else if !slices.Contains(order, at) { // the primary key that follows an index's own parts may repeat one
 				missing--

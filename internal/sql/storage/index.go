@@ -58,7 +58,7 @@ type part struct {
 	stored        sortkey.Codec // makes the keys: the same, unless the index is loose
 }
 
-func newIndex(l *layout, def *catalog.Index) (*index, error) {
+func newIndex(l *layout, def *catalog.Index) (_ *index, err error) {
 	ix := &index{def: def, table: l, prefix: def.ID.DataPrefix()}
 	ix.kind = ordered{ix}
 	for _, p := range def.Parts {
@@ -73,7 +73,7 @@ func newIndex(l *layout, def *catalog.Index) (*index, error) {
 		}
 		stored := keyCodec
 		switch {
-		case def.WholeStrings:
+		case def.WholeStrings, !def.IsOrdinary():
 		case def.Padded:
 			stored = keyCodec.ByCharacter()
 		default:
@@ -87,11 +87,13 @@ func newIndex(l *layout, def *catalog.Index) (*index, error) {
 		ix.prefixes = nil
 	}
 	ix.twinless = def.Unique && def.WholeStrings && !def.Counted && slices.ContainsFunc(ix.parts, part.mayOverrun)
-	if l.primary != nil {
+	if def.FullText != 0 {
+		ix.kind, err = newFullText(ix)
+	} else if l.primary != nil {
 		ix.cover(ix.parts)
 		ix.cover(l.primary.parts)
 	}
-	return ix, nil
+	return ix, err
 }
 
 func (ix *index) cover(parts []part) {
@@ -111,7 +113,7 @@ func (ix *index) isPrimary() bool { return ix == ix.table.primary }
 func (ix *index) span() kv.Span   { return kv.Prefix(ix.prefix) }
 
 // coarse reports whether its keys say too little to tell which rows are wanted, or their order.
-func (ix *index) coarse() bool { return ix.prefixes != nil || ix.loose }
+func (ix *index) coarse() bool { return ix.prefixes != nil || ix.loose || !ix.def.IsOrdinary() }
 
 // key returns the prefix and the parts of r's key, and whether one of them is NULL.
 func (ix *index) key(ctx *sql.Context, r sql.Row, spareBytes int) (key []byte, hasNull bool, err error) {

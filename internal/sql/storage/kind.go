@@ -5,6 +5,7 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/fulltext"
 	"github.com/varvedb/varve/internal/sql/plan"
 )
 
@@ -42,6 +43,7 @@ func (s *entrySet) list() []indexEntry {
 // selection is the part of an index that some ranges stand for in one execution.
 type selection struct {
 	spans []indexSpan
+	query *fulltext.Query // a full-text index has this instead
 }
 
 func (ix *index) entriesOf(ctx *sql.Context, r sql.Row, rowKey []byte) (entrySet, error) {
@@ -72,4 +74,28 @@ func (k ordered) reaches(ctx *sql.Context, s selection, r sql.Row, rowKey []byte
 		}
 	}
 	return false, nil
+}
+
+// entryBytes is about what an indexEntry takes while a row's are gathered, without its key.
+const entryBytes = 256
+
+// gathering is a loop that may be long, and may keep much.
+type gathering struct {
+	ctx          *sql.Context
+	steps, bytes int
+}
+
+// add counts a step that has kept so many more bytes. Now and then it waits for room, and looks whether the statement has been ended.
+func (g *gathering) add(bytes int) error {
+	const stepsBetweenChecks = 1024
+	g.steps, g.bytes = g.steps+1, g.bytes+bytes
+	if g.steps%stepsBetweenChecks != 0 {
+		return nil
+	}
+	if budget, ok := g.ctx.Session.(expr.Budget); ok {
+		if err := budget.Afford(g.ctx, int64(g.bytes)); err != nil {
+			return err
+		}
+	}
+	return expr.Proceed(g.ctx)
 }

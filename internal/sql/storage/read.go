@@ -106,13 +106,25 @@ func (l *layout) accessPaths(scan *plan.Scan) (paths []accessPath) {
 	if len(scan.Paths) == 0 {
 		return []accessPath{{Path: plan.Path{Ranges: make([]plan.Range, 1)}, index: l.primary}}
 	}
-	for i, path := range scan.Paths {
+	all := withOneQueryEach(scan.Paths)
+	for i, path := range all {
 		ix := l.indexOf(path.Index)
 		uncovered := func(c plan.ScanColumn) bool { return !slices.Contains(ix.covered, c.Ordinal) }
 		// A locking read must lock the row itself, as that is what writers lock.
 		// A later path needs the row in order to tell whether an earlier one has yielded it.
 		needsRows := !ix.isPrimary() && (i > 0 || scan.Access.Mode != txn.Plain || slices.ContainsFunc(scan.Columns, uncovered))
-		paths = append(paths, accessPath{path, ix, needsRows, len(scan.Paths) == 1 && ix.isOneKey(path.Ranges)})
+		paths = append(paths, accessPath{path, ix, needsRows, len(all) == 1 && ix.isOneKey(path.Ranges)})
+	}
+	return paths
+}
+
+// withOneQueryEach gives each range of a full-text index a path of its own.
+func withOneQueryEach(planned []plan.Path) (paths []plan.Path) {
+	for _, path := range planned {
+		for path.Index.Kind == plan.FullText && len(path.Ranges) > 1 {
+			paths, path.Ranges = append(paths, plan.Path{Index: path.Index, Ranges: path.Ranges[:1]}), path.Ranges[1:]
+		}
+		paths = append(paths, path)
 	}
 	return paths
 }
@@ -149,13 +161,18 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 	}
 	view := tx.Freeze()
 	for i := range r.paths {
-		w := indexWalk{accessPath: &r.paths[i], ctx: env.Ctx, tx: tx, view: view, access: r.access, window: firstPrefetchRows(r.scan)}
-		err := w.run(selected[i].spans, func(f found) error {
+		visit := func(f found) error {
 			if seen, err := r.reached(env.Ctx, tx, selected[:i], f); err != nil || seen {
 				return err
 			}
 			return r.emit(env, tx, &r.paths[i], f, yield)
-		})
+		}
+		if q := selected[i].query; q != nil {
+			err = r.search(env, tx, view, &r.paths[i], q, visit)
+		} else {
+			w := indexWalk{accessPath: &r.paths[i], ctx: env.Ctx, tx: tx, view: view, access: r.access, window: firstPrefetchRows(r.scan)}
+			err = w.run(selected[i].spans, visit)
+		}
 		if err != nil {
 			return err
 		}

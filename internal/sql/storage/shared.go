@@ -23,6 +23,7 @@ type Table struct {
 var (
 	_ plan.Table    = (*Table)(nil)
 	_ plan.Preparer = (*Table)(nil)
+	_ plan.Searcher = (*Table)(nil)
 )
 
 // Table returns the table that the session's transaction sees under a name, or nil.
@@ -111,6 +112,9 @@ func (ix *index) describe(covered []int) *plan.Index {
 	ix.planned = &plan.Index{Name: ix.def.Name, Declared: len(ix.parts), Unique: ix.def.Unique && len(parts) > 0,
 		Unproven: ix.loose, MayRepeat: slices.ContainsFunc(ix.parts, part.mayOverrun),
 		Invisible: ix.def.Invisible, Exact: !ix.coarse(), CanSkip: !ix.coarse(), Covered: covered}
+	if ix.def.FullText != 0 {
+		ix.planned.Kind = plan.FullText
+	}
 	for i, p := range parts {
 		repeats := slices.IndexFunc(parts[:i], func(earlier part) bool { return earlier.ordinal == p.ordinal })
 		if i < len(ix.parts) || repeats < 0 {
@@ -120,7 +124,7 @@ func (ix *index) describe(covered []int) *plan.Index {
 		ix.keyParts = append(ix.keyParts, keyPart{p, types.IsTimestampType(l.schema[p.ordinal].Type), repeats})
 		ix.planned.Zoned = ix.planned.Zoned || i < len(ix.parts) && ix.keyParts[i].zoned
 	}
-	if ix.prefixes == nil && (ix.loose || l.primary.loose) {
+	if ix.def.IsOrdinary() && ix.prefixes == nil && (ix.loose || l.primary.loose) {
 		for _, p := range ix.sortedParts() {
 			if !slices.Contains(ix.planned.SortedParts, p.ordinal) {
 				ix.planned.SortedParts = append(ix.planned.SortedParts, p.ordinal)

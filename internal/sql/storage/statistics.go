@@ -171,28 +171,33 @@ func (s statistics) RowsInIfWarm(env *expr.Env, planned *plan.Index, ranges []pl
 
 func (s statistics) rowsIn(ctx context.Context, env *expr.Env, planned *plan.Index, ranges []plan.Range) (sum float64, known bool) {
 	ix := s.table.layout.indexOf(planned)
-	selected, err := ix.kind.find(env, ranges)
-	if err != nil {
-		return s.Rows(env), false
-	}
 	known = true
-	spans := slices.DeleteFunc(selected.spans, func(s indexSpan) bool { return s.aside }) // or a sample would have little else
-	samples := min(len(spans), estimatedSpans)
-	for i := range samples {
-		span := spans[i*len(spans)/samples]
-		if span.point {
-			sum++
-			continue
-		}
-		var rows float64
+	count := func(span kv.Span) (rows float64) {
 		ok := s.look(func(snap *db.Snapshot) (err error) {
-			rows, err = countKeys(ctx, snap, span.Span)
+			rows, err = countKeys(ctx, snap, span)
 			return err
 		})
 		if !ok {
 			rows, known = s.Rows(env)/guessedRowsPerKey, false
 		}
-		sum += rows + s.uncommitted(env, span.Span)
+		return rows + s.uncommitted(env, span)
+	}
+	if words, ok := ix.kind.(fullText); ok {
+		sum = words.estimate(env, ranges, count)
+		return sum, known
+	}
+	selected, err := ix.kind.find(env, ranges)
+	if err != nil {
+		return s.Rows(env), false
+	}
+	spans := slices.DeleteFunc(selected.spans, func(s indexSpan) bool { return s.aside }) // or a sample would have little else
+	samples := min(len(spans), estimatedSpans)
+	for i := range samples {
+		if span := spans[i*len(spans)/samples]; span.point {
+			sum++
+		} else {
+			sum += count(span.Span)
+		}
 	}
 	return sum * float64(len(spans)) / float64(max(samples, 1)), known
 }

@@ -244,7 +244,7 @@ func (v *Verifier) checkIndex(l *layout, ix *index, rows int64) error {
 	if found.Entries == rows && l.isUnconfirmed() && isOnVirtual(l.def, *ix.def) {
 		noteUnconfirmed(v.sum.Violations, l, "index "+ix.def.Name)
 		return nil
-	} else if found.Entries != rows {
+	} else if found.Entries != rows && ix.def.IsOrdinary() {
 		v.problem("table %s, index %s: %d entries for %d rows", ix.table.def.Name, ix.def.Name, found.Entries, rows)
 	} else {
 		v.problem("table %s, index %s: its entries are not those of the rows", ix.table.def.Name, ix.def.Name)
