@@ -132,6 +132,8 @@ func opaqueOf(t document.Type, text string) jsonValue {
 	case document.Time:
 		span, _ := time.ParseDuration(strings.Replace(strings.Replace(text, ":", "h", 1), ":", "m", 1) + "s")
 		return opaque(mysql.TypeTime, le.AppendUint64(nil, uint64(packTime(span.Microseconds()))))
+	case document.Timestamp:
+		code = mysql.TypeTimestamp
 	case document.Date:
 		code, layout = mysql.TypeDate, time.DateOnly
 	}

@@ -21,10 +21,12 @@ const (
 	Datetime Type = 'm'
 	Bit      Type = 'i'
 	Blob     Type = 'b'
+	// Timestamp differs from Datetime only in its name. It needs version.Release030.
+	Timestamp Type = 'p'
 )
 
 var typeNames = map[Type]string{
-	Signed: "INTEGER", Unsigned: "UNSIGNED INTEGER", Decimal: "DECIMAL", Date: "DATE", Time: "TIME", Datetime: "DATETIME", Bit: "BIT", Blob: "BLOB",
+	Signed: "INTEGER", Unsigned: "UNSIGNED INTEGER", Decimal: "DECIMAL", Date: "DATE", Time: "TIME", Datetime: "DATETIME", Timestamp: "TIMESTAMP", Bit: "BIT", Blob: "BLOB",
 }
 
 // String returns what JSON_TYPE calls t, or "" if t is no Type.
@@ -103,6 +105,6 @@ func (t Typed) appendKey(dst []byte) []byte {
 		raw, _ := base64.StdEncoding.DecodeString(text[prefix:])
 		text = text[:prefix] + string(raw)
 	}
-	tags := map[Type]byte{Date: tagDate, Datetime: tagMoment, Bit: tagBit, Blob: tagBlob}
+	tags := map[Type]byte{Date: tagDate, Datetime: tagMoment, Timestamp: tagMoment, Bit: tagBit, Blob: tagBlob}
 	return appendText(append(dst, tags[t.Type]), text)
 }

@@ -103,10 +103,18 @@ var toBoolean = &Function{Name: "as_json_boolean", Eval: func(a *Arguments) any 
 // asMember returns e as a document of its own. A string is not parsed.
 func asMember(e Expr) Expr { return apply(toMember, types.JSON, ConditionAsBoolean(e)) }
 
+// Upgraded is a session that knows whether a node of release 0.2.0 may yet read what it writes.
+type Upgraded interface{ IsUpgraded() bool }
+
 func (a *Arguments) member(i int) any {
 	member := a.at(i).member()
 	if text, ok := member.(string); ok {
 		a.Fail(checkUnicode(text))
+	} else if typed, ok := member.(document.Typed); ok && types.IsTimestampType(a.at(i).t) {
+		// What a table computes must not change with the cluster's version.
+		if session, ok := a.Env.Ctx.Session.(Upgraded); ok && session.IsUpgraded() && !a.Env.InTable {
+			return document.Typed{Type: document.Timestamp, Value: typed.Value}
+		}
 	}
 	return member
 }

@@ -38,7 +38,7 @@ func isOfItsType(t document.Typed) bool {
 	case *apd.Decimal:
 		return t.Type == document.Decimal && v != nil && -mostDigits <= v.Exponent && v.Exponent <= 0 && v.NumDigits() <= mostDigits
 	case string:
-		return slices.Contains([]document.Type{document.Date, document.Time, document.Datetime, document.Bit, document.Blob}, t.Type)
+		return slices.Contains([]document.Type{document.Date, document.Time, document.Datetime, document.Timestamp, document.Bit, document.Blob}, t.Type)
 	}
 	return false
 }

@@ -95,3 +95,6 @@ func (h *hotRowPolicy) mayReadProvisionally() bool {
 	}
 	return h.engine.system.Last().AnyPipelined() || h.engine.hotRows.Policy().Pipelined
 }
+
+// IsUpgraded implements expr.Upgraded.
+func (s *Session) IsUpgraded() bool { return s.engine.system.Last().Active(version.Release030) }

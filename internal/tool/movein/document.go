@@ -66,7 +66,7 @@ func decodeTyped(e *replication.RowsEvent, at int, data []byte) error {
 
 var opaqueTypes = map[byte]document.Type{
 	mysql.MYSQL_TYPE_NEWDECIMAL: document.Decimal, mysql.MYSQL_TYPE_DATE: document.Date, mysql.MYSQL_TYPE_TIME: document.Time,
-	mysql.MYSQL_TYPE_DATETIME: document.Datetime, mysql.MYSQL_TYPE_TIMESTAMP: document.Datetime, mysql.MYSQL_TYPE_BIT: document.Bit,
+	mysql.MYSQL_TYPE_DATETIME: document.Datetime, mysql.MYSQL_TYPE_TIMESTAMP: document.Timestamp, mysql.MYSQL_TYPE_BIT: document.Bit,
 }
 
 // loggedShape takes a value in MySQL's binary form, which the library has found sound.
@@ -121,7 +121,7 @@ func loggedParts(data []byte, width int, isObject bool) any {
 // letterOf is SQL for the document.Type of a value, or for container.
 const letterOf = `CASE JSON_TYPE(%[1]s) WHEN 'STRING' THEN '.' WHEN 'OBJECT' THEN '+' WHEN 'ARRAY' THEN '+'
 	WHEN 'INTEGER' THEN IF(%[1]s > 4294967295, 's', '.') WHEN 'UNSIGNED INTEGER' THEN IF(%[1]s > 4294967295, '.', 'u')
-	WHEN 'DECIMAL' THEN 'n' WHEN 'DATE' THEN 'd' WHEN 'TIME' THEN 't' WHEN 'DATETIME' THEN 'm' WHEN 'TIMESTAMP' THEN 'm'
+	WHEN 'DECIMAL' THEN 'n' WHEN 'DATE' THEN 'd' WHEN 'TIME' THEN 't' WHEN 'DATETIME' THEN 'm' WHEN 'TIMESTAMP' THEN 'p'
 	WHEN 'BIT' THEN 'i' WHEN 'BLOB' THEN 'b' WHEN 'OPAQUE' THEN 'b' ELSE '.' END`
 
 const container document.Type = '+'

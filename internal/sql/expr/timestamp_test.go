@@ -1,0 +1,31 @@
+package expr
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+type versionedSession struct {
+	sql.Session
+	upgraded bool
+}
+
+func (s versionedSession) IsUpgraded() bool { return s.upgraded }
+
+func TestADocumentHasATimestampOnlyOnceEveryNodeCanReadOne(t *testing.T) {
+	for _, c := range []struct {
+		upgraded, inTable bool
+		want              string
+	}{{true, false, "TIMESTAMP"}, {false, false, "DATETIME"}, {true, true, "DATETIME"}} {
+		ctx, session := newContext()
+		ctx.Session = versionedSession{session, c.upgraded}
+		b := &Builder{Ctx: ctx}
+		doc := b.Convert(&Literal{Value: time.Unix(1e9, 0).UTC(), T: types.Timestamp}, types.JSON)
+		if got := must(must(b.Call("json_type", doc)).Eval(&Env{Ctx: ctx, InTable: c.inTable})); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
