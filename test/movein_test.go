@@ -428,7 +428,7 @@ func TestMovingInStopsBeforeAGap(t *testing.T) {
 			{"XA START 'x'; UPDATE t SET n = 3; XA END 'x'; XA PREPARE 'x'; XA ROLLBACK 'x'", "XA"},
 			{"CREATE DATABASE far; RENAME TABLE t TO far.t", "spans two databases"},
 			{"CREATE DATABASE past; CREATE TABLE past.t LIKE t; ALTER TABLE past.t PARTITION BY HASH (id); ALTER TABLE past.t EXCHANGE PARTITION p0 WITH TABLE t", "spans two databases"},
-			{"CREATE TABLE u (t TEXT, FULLTEXT (t) WITH PARSER ngram)", "ngram"},
+			{"CREATE TABLE u (p POINT NOT NULL, SPATIAL KEY (p))", "SPATIAL"},
 			{"SET sql_log_bin = 0; INSERT INTO t (id) VALUES (2); SET sql_log_bin = 1; FLUSH BINARY LOGS; CREATE TABLE u (id INT); DELETE FROM t", "lacks a row"},
 		} {
 			m := newMoving(t, old, node, fmt.Sprint("shop", i))
