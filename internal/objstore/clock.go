@@ -18,6 +18,8 @@ const (
 	syncGrace = 30 * time.Second
 	// trialPause is the time between requests while the clock is on trial.
 	trialPause = 300 * time.Millisecond
+	// resolveLimit bounds ResolveClock, behind which a doubt may be waiting to be recorded.
+	resolveLimit = 5 * time.Second
 )
 
 // Clock returns this node's clock, which every dated reply of the store helps to check.
@@ -40,7 +42,7 @@ func (c *Client) SyncClock(ctx context.Context, d time.Duration) error {
 			c.clock.Extend(syncGrace)
 			return nil
 		}
-		if err := c.AskTime(ctx); err != nil {
+		if err := c.askTime(ctx); err != nil {
 			return err
 		}
 	}
@@ -58,6 +60,34 @@ func (c *Client) SettleClock(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// RecheckClock asks the store for the time, and goes on while its dates contradict the
+// clock, for long enough that the clock will accept them if they agree with each other.
+func (c *Client) RecheckClock(ctx context.Context) error {
+	for try := 0; ; try++ {
+		if err := c.askTime(ctx); err != nil || !c.clock.Contested() || try == 2*syncTries {
+			return err
+		}
+		if err := clock.Sleep(ctx, trialPause); err != nil {
+			return err
+		}
+	}
+}
+
+// ResolveClock is RecheckClock, if the dates that the clock goes by have been contradicted, and nobody else is asking.
+func (c *Client) ResolveClock(ctx context.Context) {
+	if c.clock.Status().State != clock.Corrected || !c.clock.Contested() {
+		return
+	}
+	select {
+	case c.syncTurn <- struct{}{}:
+		defer func() { <-c.syncTurn }()
+		ctx, cancel := context.WithTimeout(ctx, resolveLimit)
+		defer cancel()
+		_ = c.RecheckClock(ctx) // later replies make up for a failure
+	default:
+	}
 }
 
 // ClockUnsettled reports whether SettleClock would ask the store.
@@ -79,11 +109,10 @@ func (c *Client) askDuringTrial(ctx context.Context, pause bool) error {
 			return err
 		}
 	}
-	return c.AskTime(ctx)
+	return c.askTime(ctx)
 }
 
-// AskTime has the clock hear one more date.
-func (c *Client) AskTime(ctx context.Context) error {
+func (c *Client) askTime(ctx context.Context) error {
 	_, err := c.Peek(AsHint(WithPriority(ctx, PriorityLog)), clockName, Range{}, nil)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRejected) { // a rejection, too, is a reply with a date
 		return nil

@@ -125,6 +125,7 @@ func (a *archiver) doubtLoop() {
 		case !unrecorded:
 			select {
 			case <-a.doubtNews:
+				a.env.Store.ResolveClock(a.ctx) // or a quiet node would never learn that it had followed wrong dates
 			case <-a.ctx.Done():
 			}
 			continue
@@ -227,8 +228,8 @@ func (d *DB) doubtsAbout(ctx context.Context, at base.Timestamp) (_ []manifest.D
 		}
 		return slices.DeleteFunc(all, func(doubt manifest.Doubt) bool { return !doubt.Covers(at) })
 	}
-	if sure := store.Clock().BorneOut(); !sure.IsZero() && base.TimestampOf(sure) < at {
-		err = store.AskTime(ctx)
+	if sure := store.Clock().BorneOut(); !sure.IsZero() && base.TimestampOf(sure) < at || store.Clock().Status().State == clock.Corrected {
+		err = store.RecheckClock(ctx)
 	}
 	if err == nil && slices.ContainsFunc(covering(), manifest.Doubt.Open) {
 		err = store.SettleClock(ctx)

@@ -75,6 +75,26 @@ func TestDatesThatWereFollowedAndProveWrongLeaveADoubt(t *testing.T) {
 	}
 }
 
+func TestAQuietNodeLearnsThatTheDatesWhichItFollowedWereWrong(t *testing.T) {
+	t.Run("from one commit", func(t *testing.T) {
+		withClocks(t, func(s timed) {
+			s.followWrongDates(30 * time.Second)
+			s.write("acknowledged")
+			at := base.TimestampOf(time.Now().Add(250 * time.Millisecond))
+			time.Sleep(time.Minute)
+			s.Abort()
+			s.successor(s.ID()).wantDoubt(at)
+		})
+	})
+	t.Run("from a restore", func(t *testing.T) {
+		withClocks(t, func(s timed) {
+			_, at := s.followWrongDates(30 * time.Second)
+			time.Sleep(time.Minute)
+			s.wantDoubt(at)
+		})
+	})
+}
+
 func TestALateDoubtIsStoredAsAnOrdinaryOneBeforeTheUpgrade(t *testing.T) {
 	withClocks(t, func(s timed) {
 		s.ok(s.Close(s.t.Context()))
