@@ -76,7 +76,9 @@ Ten recoveries, read with both other stores gone, matched the clients' record, a
 
 - **`--all --to` took the newest list of databases.** After they had all been dropped, it recovered none, and said that the backup could go.
 - **A `file://` path that differed between nodes** gave each its own part, and the command said that all was backed up. Each round now returns its directory's mark, and a run compares them. Separate runs are not compared.
-- **The lag was a property of open databases**, so a dead follower's alert ended when the database went idle. One that lags now stays open, and the collector reopens it after a restart. A database that was created after the follower died still raises none.
+- **The lag was a property of open databases**, so a dead follower's alert ended when the database went idle. One that lags now stays open, and the collector reopens it after a restart.
+- **Only a round told a database that it was followed**, so one created after `--all` had died raised no alert. The system database now lists the stores that follow everything, and a named database with no pin of theirs lags.
+  That costs one commit every 3.6 hours. My first try pinned the system database itself, which needed no new row. It failed, since that database's manifests keep the oldest format, which has no pins.
 
 ## Figures
 

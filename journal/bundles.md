@@ -70,12 +70,17 @@ A dropped table must leave the store within the retention period. But a bundle s
 
 `TestNoBundleKeepsDroppedRowsBeyondTheRetention` failed in both of its cases before.
 
+That rule first spared the heat map, which holds keys, and any bundle that no map had listed yet. Both exceptions are gone: age alone decides. A manifest may so name a map that has been deleted, which readers already allowed for.
+
+Expiry alone would have cured nothing for a database in use. A cached row is only ignored once its page has gone, and not evicted, so the keys of a dropped table entered each new map. A map now lists a row only if a page
+on its path has the checksum that the row was cached with. That takes 8 bytes more for each row during a survey, and no read. It also leaves out a row under an uncached interior page, or one that the checkpoint under way has changed.
+To look each such row up would keep those, but would fetch pages for every dead one. That was not built.
+
 ## Tried from outside
 A node with `--memory 256MiB` and a disk served a table of 130 MB and 23 branches of it, each with its own updates and deletions, and wrote 378 MB of bundles. It was replaced four times by one with an empty disk,
 after the bundles had been left stale, overwritten with each other's, damaged, and cut short or removed. Each time all 24,000 lookups matched a model. Its anonymous memory peaked at 230 MiB, or 294 with the mapped program.
 
 ## Left open
-- The heat map holds the keys of cached rows, and does not expire. Nor does a bundle whose owner crashed before listing it. Both go with the next map, if there is one.
 - A node with no disk bundles only rows and filters.
 - Leaves that were read once, for a row that is now cached, are bundled and loaded too, last. They are most of the bytes, and worth little.
 - After loading, the walk reads each row back from the disk, to see that it is current. A standby does that after every checkpoint.

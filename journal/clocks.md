@@ -185,3 +185,24 @@ That is the usual course when the dates leap, since every node stands down and t
 or a forgotten doubt would pass for a withdrawn one.
 
 No real daemon was run. One that slews without widening the bound gives no evidence that is read here.
+
+## Restores that come before the evidence
+
+[A review](promise-runs.md#the-last-changes) and a later check found three more cases in which a restore was wrong, though the node had evidence or could get it. With right clocks, commits pay nothing for these fixes.
+
+| case | fix |
+|---|---|
+| Slow replies hid a freeze. The store is quick again, but the route to the past is cached, so the first quick date came after the check. | Ask for the time first, unless a quick reply has come since the moment that is asked for. It costs one GET. |
+| Under NTP, the dates leap by under 2 s, and the restore comes before the next sample. | 50001 for times since the last two samples, until two more. A commit's own time passes. |
+| A node follows wrong dates, which then come back. It is quiet, so it never gets the three replies in a row that it would believe. | While the clock is corrected, a restore asks until the dates are settled, and so does a node whose commit's reply contradicts them. The earlier test had kept the node busy, and so had hidden this. |
+
+A leap counts only if the date is over 100 ms ahead of the machine, and of every date that has counted before. A `Date` that is renewed once a second is never ahead, and nor is a slow reply's, so neither refuses anything.
+Servers that differ by under a second count a few times at most. No real store's dates were tried.
+
+What is left is [two known issues](../docs/known-issues.md#restores-and-as-of). These would close them, and none was built.
+
+| way | why not |
+|---|---|
+| Doubt every reply that fits a freeze of over 2 s | That is any reply dated a second or more after its request. A slow store would refuse all restores, and a takeover during a slow spell would leave it in doubt for good. |
+| Have every restore wait for two samples | `AS OF` a minute ago would wait for two minutes with a sample every 64 s, and for up to 68 with timesyncd. |
+| Store the small leap's doubt, for a successor | Each leap would hold up the commits of every database for a manifest, and a move would make the refusal last for good. |

@@ -31,8 +31,7 @@ admits it, and any node that wins refuses it. Otherwise it goes on asking until 
 | is only in the roster, and silent | go on | wait | go on |
 | is only in the roster, and its port refuses connections | go on | go on | go on |
 
-So a restart waits for no dead node, and a cluster whose processes have all ended can be started from a backup. A node that is admitted by a new address with no serving witness erases the earlier addresses,
-since it is now those that may lead to the wrong store. To start from a backup while the old machines are silent takes a new `--etcd-prefix`, which the log says.
+So a restart waits for no dead node. If no serving node has vouched for the store, [etcd has the last word](#when-nobody-is-left-to-ask).
 
 A healthy join costs what it did, two PUTs. 0.2.0 answers contests already, and ignores the new keys.
 
@@ -42,7 +41,7 @@ A healthy join costs what it did, two PUTs. 0.2.0 answers contests already, and 
 - The check of the cluster's secret came after the comparison. To a node with a wrong secret every member is silent, so it would have waited instead of saying what was wrong.
 - My first rule excused every node if the address was known. That would have admitted a copy at `localhost:9000` beside members that were merely slow.
 - A new address at first erased all the others, even those that nodes starting beside it had just recorded. Of four first starts of three nodes with an endpoint each, on a store with slow requests, two lost an address.
-  Its node, restarted while the others were paused, then waited for them. Now only addresses that were on record before the round are erased, and not those of nodes that lost the contest. None was lost in 42 starts.
+  Its node, restarted while the others were paused, then waited for them. No address is erased any more.
 
 ## Kin: a proof for each pair
 
@@ -75,16 +74,31 @@ I expected this to make the table above needless. It does not: the proof keeps t
 
 The third option above was rejected too soon. It is no proof, but it need not be: it only has to decide who is waited for. Last night's backup at `localhost:9000` was admitted beside paused members, though etcd could have shown that it was old.
 
-The key for each address now holds a **landmark**, the name and nonce of a recent manifest. A joining node whose store does not show it counts as having a new address, and waits.
+etcd now holds a **landmark**, the name and nonce of a recent manifest. A joining node whose store does not show it counts as having a new address, and waits.
 
 | choice | why |
 |---|---|
 | A manifest, and no new object | None is ever deleted, and a database that commits makes one about every 10 s. So it costs the store nothing but one GET for each round of a join, and an idle cluster writes nothing. |
 | With its nonce | A copy that has served in a drill has manifests with the same names. |
 | A miss means "wait", and not "refuse" | A 404 decides nothing. The node looks again in each round, and a contest still admits it. |
-| One key for each address, and not for each node | A node writes only if nobody has for 4 to 8 times `--patience`. So 400 nodes cost etcd about one put every few seconds, and 80 reads a second (computed). |
+| One key, and not one for each node | A node writes only if nobody has for 4 to 8 times `--patience`. So 400 nodes cost etcd about one put every few seconds (computed). |
 
 **The price.** A bucket that is restored in place, while the old machines are silent, now needs a new `--etcd-prefix`, as one at a new address did. So does a cluster that loses power if its landmark is then corrupt, or was set by a copy that has just been ousted.
+
+## When nobody is left to ask
+
+The address and the landmark at first decided only who was waited for. So an older or re-addressed copy served if the other nodes' ports refused connections, or if they had stopped in good order. I had called that
+unavoidable, because a start from a backup looks the same. But that start can be told to take a new `--etcd-prefix`, and a mistake cannot be undone.
+
+| with no serving node to vouch | the node | why |
+|---|---|---|
+| The address has never served, nor has that of any starting node with the same store. | exits, naming the cure | Waiting would hide a mistyped `--store`. |
+| The store does not show the landmark. | serves nothing, logs the cure, and goes on looking | A cached 404 or an outage must not keep a cluster down after a loss of power. |
+
+An empty store is refused too. To spare it, the keys would have to hold the store's identity, and a mistyped `--store` would go on serving an empty cluster.
+
+The code shrank. No address is admitted on trust, so none has to be erased. There is one landmark, which nodes watch: with one for each address, an idle zone's was old, and let an old copy pass.
+**The price** is a new prefix after moving a bucket, or changing every node's endpoint at once. A rolling change needs none.
 
 ## What remains
 

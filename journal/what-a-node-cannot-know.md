@@ -89,22 +89,21 @@ In A the machine is frozen from T for 30 s. It then takes a commit, which it dat
 
 | case | B | a restore to T + 15 |
 |---|---|---|
-| Every reply takes over 30 s, until the node ends. | The commit comes at T. Its PUT spends those 30 s on the way there, and not on the way back. Both runs acknowledge it with the time T. | must lack it in A, and hold it in B, by promises 5 and 39 |
-| The node dies before the reply. | The commit lands at T, and is acknowledged. The node dies. At T + 30 the segment is [put back](../docs/corruption.md#cures). Or nobody touches it, and the server that stamped it was 30 s ahead. | the same, by promises 10 and 39 |
+| The node dies before the reply. | The commit lands at T, and is acknowledged. The node dies. At T + 30 the segment is [put back](../docs/corruption.md#cures). Or nobody touches it, and the server that stamped it was 30 s ahead. | must lack it in A, and hold it in B, by promises 10 and 39 |
 
-In the second case the two owners see different things, but A's is dead before it does. Every survivor sees the same bytes and the same `Last-Modified`.
+The two owners see different things, but A's is dead before it does. Every survivor sees the same bytes and the same `Last-Modified`.
 
 **So the store's time of receipt cannot help.** It does bound from below when a commit was acknowledged, while the object stays where it was written and the store's clock is right. Neither is promised.
 To date commits by it gives a wrong answer in B, and to doubt them refuses B. [Both were tried](bugs/a-restore-into-a-freeze-held-later-commits.md).
 
-**These two rest on two premises.** A commit is dated before its one round trip, as for the first answers above. And the store is trusted only for atomic creates.
+**This rests on two premises.** A commit is dated before its one round trip, as for the first answers above. And the store is trusted only for atomic creates.
 A store that rejected any PUT whose signature was 2 s old would keep the early segment out. That was not built.
 
 ### A freeze of under 2 s, before NTP has found it
 
 | | A | B |
 |---|---|---|
-| the run | The machine is frozen for 1.5 s. The restore comes, or the node dies, before NTP's next sample. | The dates leap 1.5 s ahead. |
+| the run | The machine is frozen for 1.5 s. The node dies before NTP's next sample. | The dates leap 1.5 s ahead. |
 | the node sees | that leap, and a kernel that says that it is synchronised | the same |
 | a restore to 0.75 s after the commit's time must | lack it | hold it |
 | B must be served, since | | restores are exact under NTP. `TestWrongDates` fails a refusal for so small a leap. |
@@ -112,6 +111,8 @@ A store that rejected any PUT whose signature was 2 s old would keep the early s
 Leaps of over 2 s make the same pair, and there Varve refuses B, since A's error would pass the 2 s that are promised.
 
 ### What is only a cost
+
+A freeze beside slow replies, and a short freeze on a node that lives, [could be fixed at a price](clocks.md#restores-that-come-before-the-evidence). So they are known issues, and not assumptions.
 
 A node may learn the truth after another has taken its database. It does not tell that owner, though it could. That would shorten the time for which the answer is wrong, and not close it,
 since the successor must answer meanwhile, and the node may die first.
@@ -127,6 +128,5 @@ so right dates prove nothing to it. If the predecessor has ended, there is no fi
 | the new node sees | the same objects, the same etcd, and no peer | the same |
 | it must | acknowledge nothing | serve, by promises 1 and 43 |
 
-For a copy that is older, or has another address, etcd tells the runs apart, [and the node waits](copies-of-the-store.md#landmarks). If etcd has been emptied, B is a start from a backup after the loss of a region, with a new etcd.
+For a copy that is older, or has another address, etcd tells the runs apart, [and the node does not serve](copies-of-the-store.md#when-nobody-is-left-to-ask). If etcd has been emptied, B is a start from a backup after the loss of a region, with a new etcd.
 To close the last seconds, etcd would have to hear of each commit before its acknowledgement. Promise 44 has commits go on without etcd.
-If a firewall rejects connections to the paused nodes, B is a cluster whose processes have all ended.
