@@ -154,6 +154,8 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 		if err := e.fireBefore(plan.Update, old.Values, values); err != nil {
 			return err
 		}
+	}
+	if triggered || r.callsRoutines {
 		if exists, err := e.refresh(&old, values); !exists {
 			return err
 		}

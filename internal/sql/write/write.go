@@ -41,11 +41,12 @@ type Program struct {
 	input   Input
 	targets []target
 
-	forgives    bool // see expr.Selects
-	readsFirst  bool // every row is prepared before any is applied
-	readsAhead  bool // preparing a row early changes nothing
-	repeatsRows bool // a join may find one row many times
-	wholeTable  bool // it is a DELETE of every row, and nothing needs to see them
+	forgives      bool // see expr.Selects
+	readsFirst    bool // every row is prepared before any is applied
+	readsAhead    bool // preparing a row early changes nothing
+	callsRoutines bool // a stored function may read its rows, or change them through a cascade
+	repeatsRows   bool // a join may find one row many times
+	wholeTable    bool // it is a DELETE of every row, and nothing needs to see them
 
 	insertion
 }
@@ -60,7 +61,7 @@ type target struct {
 
 // Compile takes the node after it has been optimised. The input is nil if the node has none.
 func Compile(n *plan.Write, input Input) *Program {
-	p := &Program{Write: n, input: input}
+	p := &Program{Write: n, input: input, callsRoutines: callsVolatileRoutine(n)}
 	var read plan.ColumnSet
 	for _, e := range n.Exprs() {
 		read = read.Union(plan.Reads(*e))
@@ -152,10 +153,15 @@ func (p *Program) stagesInteract() bool {
 	t := p.Targets[0]
 	observes := slices.ContainsFunc(p.Returning, func(c plan.Assignment) bool { return varies(c.Value) }) ||
 		t.Proposed != 0 && slices.ContainsFunc(t.Set, func(set plan.Set) bool { return varies(set.Value) })
-	plan.Walk(p.Write, func(n plan.Node) {
-		observes = observes || slices.ContainsFunc(n.Exprs(), func(e *expr.Expr) bool { return expr.Contains(*e, expr.IsRoutine) })
+	return t.Triggers != nil || p.callsRoutines || observes && plan.Volatile(p.Write)
+}
+
+func callsVolatileRoutine(write *plan.Write) (calls bool) {
+	isOne := func(e expr.Expr) bool { return expr.IsRoutine(e) && expr.Volatile(e) }
+	plan.Walk(write, func(n plan.Node) {
+		calls = calls || slices.ContainsFunc(n.Exprs(), func(e *expr.Expr) bool { return expr.Contains(*e, isOne) })
 	})
-	return t.Triggers != nil || observes && plan.Volatile(p.Write)
+	return calls
 }
 
 func varies(e expr.Expr) bool { return e != nil && !expr.Deterministic(e) }
