@@ -22,6 +22,7 @@ import (
 type StoredFunction struct {
 	*catalog.Routine
 	In      *storage.Database
+	Caller  *Query
 	AsOf    any // the time at which the view that calls it is read, or nil
 	Writes  bool
 	Invoker plan.Definer // that view's definer, or the zero Definer
@@ -71,7 +72,7 @@ func (c *resolver) findFunction(ctx *sql.Context, name bind.Name) (*bind.Functio
 	if found.Effects, err = pl.effectsOf(ctx, then, found.Spec.Body); err != nil {
 		return nil, err
 	}
-	q, stored := c.query, StoredFunction{Routine: found.Routine, In: d, AsOf: name.AsOf, Writes: found.Effects&bind.Writes != 0}
+	q, stored := c.query, StoredFunction{Routine: found.Routine, In: d, Caller: c.query, AsOf: name.AsOf, Writes: found.Effects&bind.Writes != 0}
 	if stored.Writes && then != d {
 		return nil, sqlerr.Unsupported.New("Function %s may write, so a view that calls it cannot be read AS OF a time", found.Name)
 	} else if found.Effects&(bind.ReadsRows|bind.Writes) != 0 && then == d && !slices.Contains(q.RowSources, d) {
@@ -200,17 +201,19 @@ func setsSessionVariable(node any) bool {
 	return false
 }
 
-// tablesOf lists those that a plan reads or writes.
-func tablesOf(root plan.Node) (tables []plan.Table) {
-	plan.Walk(root, func(n plan.Node) {
+// survey learns what its functions must know of a plan, before the optimiser has left anything out.
+func (q *Query) survey() {
+	const perOperator, perExpressionByte = 1 << 10, 3
+	q.StackBytes = perExpressionByte * expressionBytes(q.Root)
+	plan.Walk(q.Root, func(n plan.Node) {
+		q.StackBytes += perOperator
 		switch n := n.(type) {
 		case *plan.Scan:
-			tables = append(tables, n.Table)
+			q.Tables = append(q.Tables, n.Table)
 		case *plan.Write:
 			for _, target := range n.Targets {
-				tables = append(tables, target.Table)
+				q.Tables = append(q.Tables, target.Table)
 			}
 		}
 	})
-	return tables
 }

@@ -314,8 +314,8 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 		return nil, nil, err
 	}
 	q.Params, q.Positions = params, positionsOf(src.ast, q.Root, starred)
-	if q.CallsWriter {
-		q.Tables = tablesOf(q.Root)
+	if names.functions != nil {
+		q.survey()
 	}
 	if err := names.finish(ctx); err != nil {
 		return nil, nil, err

@@ -33,9 +33,10 @@ type Query struct {
 	RowSources   []*storage.Database // whose rows it reads or writes; more than one is an error
 	ReadsCatalog bool                // it names a table of information_schema or mysql
 
-	// CallsWriter says that it calls a stored function which may write. That may not change its Tables, which are listed only then.
-	CallsWriter bool
-	Tables      []plan.Table
+	// These are set only if it calls stored functions.
+	CallsWriter bool         // one of them may write
+	Tables      []plan.Table // those that it uses, which they may not write
+	StackBytes  int64        // about the most that it can have on the stack when it calls one
 
 	effects      bind.Effects // of its functions
 	routineBytes int64        // of their text

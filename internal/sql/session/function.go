@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
+	"github.com/varvedb/varve/internal/sql/write"
 )
 
 // Only its plan shows that a query may write through a stored function, and only the database's own node has that. But the
@@ -32,8 +33,12 @@ var errMustWrite = sqlerr.Unsupported.New("This statement calls a function that 
 // runAsWrite runs again, on the client's node, a request that has failed with errMustWrite.
 func (s *Session) runAsWrite(ctx context.Context, req *request, sent *parse.Statement, stream func(*Result) error) (*Result, error) {
 	req.Statement, req.Using, req.positions, req.answered = sent.AsWrite(), nil, nil, false
+	s.ranAsWrite = true
 	return s.runGuarded(ctx, req, stream)
 }
+
+// RanAsWrite reports whether the last statement was a write though its syntax does not say so.
+func (s *Session) RanAsWrite() bool { return s.ranAsWrite }
 
 // admitWriter comes before a plan that calls a function which may write.
 func (tx *txnManager) admitWriter() error {
@@ -64,14 +69,26 @@ type calledFunction struct {
 // maxIdleFunctions bounds those.
 const maxIdleFunctions = 32
 
+const freeStackBytes = 32 << 10
+
 // CallFunction implements planner.FunctionCaller.
 func (s *Session) CallFunction(stored *planner.StoredFunction, args *expr.Arguments) (any, error) {
 	if s.run.phase != executing {
 		return nil, sqlerr.Unsupported.New("A stored function cannot be called here; put its value in a variable")
 	}
-	f, err := s.routines.findFunction(args.Env.Ctx, stored)
+	ctx, caller := args.Env.Ctx, stored.Caller
+	f, err := s.routines.findFunction(ctx, stored)
 	if err != nil {
 		return nil, err
+	}
+	if s.run.enclosed && caller.StackBytes > freeStackBytes { // the limits on one statement's depth do not bound that of several
+		if err := s.memory.Hold(ctx, caller.StackBytes); err != nil {
+			return nil, err
+		}
+		defer s.memory.Release(caller.StackBytes)
+	}
+	if stored.Writes {
+		ctx = write.Using(ctx, caller.Tables...)
 	}
 	for i := range f.args {
 		f.args[i].Value, f.args[i].Type, f.args[i].Padding = args.At(i)
@@ -79,7 +96,7 @@ func (s *Session) CallFunction(stored *planner.StoredFunction, args *expr.Argume
 	if s.WarningCount() > 0 || args.Env.IsQuiet() { // the function's steps would clear them
 		defer s.warnings.SetAside(args.Env.IsQuiet())()
 	}
-	return s.routines.runFunction(args.Env.Ctx, f)
+	return s.routines.runFunction(ctx, f)
 }
 
 func (h *routineHost) findFunction(ctx *sql.Context, stored *planner.StoredFunction) (found *calledFunction, _ error) {

@@ -19,7 +19,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/write"
 )
 
 // queryRunner runs the statements that have a plan, and the few others that return rows.
@@ -102,9 +101,6 @@ func (r *queryRunner) do(ctx *sql.Context, req *request) error {
 func (r *queryRunner) execute(q *planner.Query, env *expr.Env, yield func() error) error {
 	if err := r.enter(q, env); err != nil {
 		return err
-	}
-	if q.CallsWriter {
-		env.Ctx = write.Using(env.Ctx, q.Tables...)
 	}
 	err := q.Program.Run(env, yield)
 	if len(q.RowSources) > 0 { // or SHOW STATUS would count the rows that it lists

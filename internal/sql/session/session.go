@@ -99,6 +99,8 @@ type Session struct {
 	loss     loss // what ended the transaction, if its mode is a failed one
 	underway workUnderway
 	held     heldReplies
+
+	ranAsWrite bool
 }
 
 // core is what all of a session's parts share: who the client is, what it uses, and the request that is running.
@@ -251,6 +253,7 @@ func (s *Session) Use(name string) error {
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
 	req.time = s.engine.now()
 	s.held.begin(req)
+	s.ranAsWrite = false
 	ctx := s.process.BeginStatement(s.prepared.named(req.Statement), s.GetCurrentDatabase())
 	defer func() { s.process.EndStatement(s.GetCurrentDatabase()) }()
 	if s.conn.Overtaken != nil && s.conn.Overtaken() {

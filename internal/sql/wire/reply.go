@@ -52,7 +52,11 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) er
 	} else if err != nil {
 		return sqlerr.Translate(err)
 	}
-	return c.sendResult(result, s.ReportedWarnings())
+	err = c.sendResult(result, s.ReportedWarnings())
+	if err != nil && r.cursor != 0 && (st.Is(parse.Writes) || s.RanAsWrite()) { // the cursor's own error would say that nothing has changed
+		return sqlerr.Failed.New("The statement has had its effect, but error %d kept its rows from the cursor", sqlerr.Translate(err).Num)
+	}
+	return err
 }
 
 func (c *client) streamBatch(batch *session.Result) error {
