@@ -113,12 +113,16 @@ def judge(name, due, forbidden):
     return held
 
 
-def main():
+def start_region():
     start('east', 'simstore', '--listen=127.0.0.1:22000', f'--dir={DIR}/east', f'--seed={SEED}')
     start('west', 'simstore', '--listen=127.0.0.1:22002', f'--dir={DIR}/west', f'--seed={SEED}', '--throttled=0.01', '--failed=0.01', '--stale-listings=0s-3s')
     start('etcd', 'etcd', '--listen=127.0.0.1:22001', f'--dir={DIR}/etcd')
     for i in range(3):
         node(i)
+
+
+def main():
+    start_region()
     for query in ('create database shop', 'create table shop.photo (id int primary key, body longblob)', 'create table shop.sale (id int primary key)',
                   'create table shop.total (id int primary key, n bigint)', 'insert into shop.total values ' + ','.join(f'({i}, 0)' for i in range(500))):
         ask(0, query)
@@ -160,8 +164,13 @@ def main():
         judge(name, {n for n in times if times[n] <= at}, {n for n in times if times[n] > at})
 
 
-try:
-    main()
-finally:
-    kill(*procs)
-sys.exit(bool(broken))
+def run(check):
+    try:
+        check()
+    finally:
+        kill(*procs)
+    sys.exit(bool(broken))
+
+
+if __name__ == '__main__':
+    run(main)
