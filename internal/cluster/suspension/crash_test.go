@@ -1,6 +1,7 @@
 package suspension
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -50,6 +51,14 @@ func dieDuringAStatement(t *testing.T, how string) {
 	time.Sleep(time.Minute)
 }
 
+// dieBefore runs that process to its end, and returns its output.
+func dieBefore(witness *Monitor, how string) []byte {
+	child := exec.Command(os.Args[0], "-test.run=^TestOnlyItsOwnCrashCountsAgainstAStatement$")
+	child.Env = append(os.Environ(), "DIE_OF="+how, "WITNESS="+string(witness.cfg.Peers.Self()))
+	output, _ := child.CombinedOutput()
+	return output
+}
+
 // The node has no disk, and never starts again.
 func TestOnlyItsOwnCrashCountsAgainstAStatement(t *testing.T) {
 	if how := os.Getenv("DIE_OF"); how != "" {
@@ -60,9 +69,7 @@ func TestOnlyItsOwnCrashCountsAgainstAStatement(t *testing.T) {
 		"kill -9": false, "kill -ABRT": false,
 	} {
 		witness := new(members).join(t)
-		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), "DIE_OF="+how, "WITNESS="+string(witness.cfg.Peers.Self()))
-		output, _ := child.CombinedOutput()
+		output := dieBefore(witness, how)
 		strikes := witness.verdict.Load().strikes // at once, as the node must not end before its witness knows
 		if len(strikes) > 0 != want {
 			t.Errorf("after %s, the strikes are %v:\n%s", how, strikes, output)
@@ -71,6 +78,25 @@ func TestOnlyItsOwnCrashCountsAgainstAStatement(t *testing.T) {
 			if s.account != "u@%" || s.shape != fatalShape {
 				t.Errorf("after %s, the strike is %+v", how, s)
 			}
+		}
+	}
+}
+
+// The witness reads nothing until the node has ended, and then drops the connections that have been waiting, as after a pause.
+func TestAWitnessThatAnswersLateStillHearsOfACrash(t *testing.T) {
+	witness := new(members).join(t)
+	stalled, resume := context.WithCancel(t.Context())
+	witness.cfg.Peers.Handle(service, func(ctx context.Context, conn *rpc.Conn) {
+		if stalled.Err() != nil {
+			witness.witness(ctx, conn)
+		}
+		<-stalled.Done()
+	})
+	output := dieBefore(witness, "a panic in its own goroutine")
+	resume()
+	for deadline := time.Now().Add(time.Minute); len(witness.verdict.Load().strikes) == 0; time.Sleep(tick) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the crash was not reported:\n%s", output)
 		}
 	}
 }

@@ -27,6 +27,8 @@ import (
 const (
 	// reportLimit is how long a crash is held up if no witness answers.
 	reportLimit = 3 * time.Second
+	// tellLimit is how long the reporter goes on trying, if it outlives its node.
+	tellLimit = time.Minute
 	// reportFD is the reporter's end of the socket. Its standard input is a series of briefs.
 	reportFD = 3
 	// resumeEvery is the longest that a reporter stays paused.
@@ -145,35 +147,49 @@ func Report() {
 	if !named {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), reportLimit)
-	defer cancel()
-	select {
-	case <-briefed:
-		if key != nil {
-			latest.Load().tell(ctx, key, culprit)
-		}
-	case <-ctx.Done():
+	crashed := time.Now()
+	time.AfterFunc(reportLimit, func() { report.Close() })
+	<-briefed // at the latest when the node has ended
+	if key != nil {
+		b := latest.Load()
+		// This is the node's last word, so it outranks whatever its witnesses have heard.
+		b.tell(key, record{Node: b.Node, Seq: math.MaxUint64, Dead: true, Suspects: []suspect{culprit}, at: crashed})
 	}
 }
 
-// tell returns when every witness has heard, or spreadLimit after the first, which passes the news on.
-func (b *brief) tell(ctx context.Context, key *rpc.Key, culprit suspect) {
-	ctx, cancel := context.WithCancel(ctx)
+// tell returns when every witness has heard or is gone, or spreadLimit after the first has heard, which passes the news on.
+func (b *brief) tell(key *rpc.Key, death record) {
+	ctx, cancel := context.WithTimeout(context.Background(), tellLimit)
 	defer cancel()
-	// This is the node's last word, so it outranks whatever its witnesses have heard.
-	death := record{Node: b.Node, Seq: math.MaxUint64, Dead: true, Suspects: []suspect{culprit}}
 	var calls sync.WaitGroup
 	for _, witness := range b.Witnesses {
 		calls.Go(func() {
-			conn, err := rpc.DialFor(ctx, key, b.Node, witness, service)
-			if err != nil {
-				return
+			err := tellWitness(ctx, key, witness, death)
+			for err != nil && !isGone(err) && clock.Sleep(ctx, heartbeat) == nil {
+				err = tellWitness(ctx, key, witness, death)
 			}
-			context.AfterFunc(ctx, conn.Close)
-			if conn.SendJSON(report{Leaving: true, Ledger: []record{death}}) == nil && conn.ReceiveJSON(&report{}) == nil {
+			if err == nil {
 				time.AfterFunc(spreadLimit, cancel)
 			}
 		})
 	}
 	calls.Wait()
+}
+
+func isGone(err error) bool {
+	return errors.As(err, new(*rpc.Replaced)) || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+func tellWitness(ctx context.Context, key *rpc.Key, witness rpc.ID, death record) error {
+	conn, err := rpc.DialFor(ctx, key, death.Node, witness, service)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	death.Ago = time.Since(death.at) // or the client's retry could seem to have begun before it
+	if err := conn.SendJSON(report{Leaving: true, Ledger: []record{death}}); err != nil {
+		return err
+	}
+	return conn.ReceiveJSON(&report{})
 }
