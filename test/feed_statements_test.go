@@ -77,7 +77,8 @@ var (
 		"ALTER TABLE changing ADD a VARCHAR(5) NOT NULL DEFAULT 'é$K' FIRST", "ALTER TABLE changing DROP a", "ALTER TABLE changing ADD b DATETIME(6) DEFAULT NOW(6)",
 		"ALTER TABLE changing DROP b", "ALTER TABLE changing MODIFY v DECIMAL(12,1)", "ALTER TABLE changing MODIFY v BIGINT",
 		"CREATE INDEX by_v ON changing (v)", "DROP INDEX by_v ON changing", "TRUNCATE changing", "DELETE FROM trail", "OPTIMIZE TABLE changing",
-		"CREATE TABLE copied AS SELECT name, n, MD5(UUID()) AS u FROM parent", "CREATE TABLE IF NOT EXISTS copied LIKE counter", "RENAME TABLE copied TO moved", "DROP TABLE IF EXISTS moved",
+		"CREATE TABLE copied AS SELECT name, n, MD5(UUID()) AS u /*!80000 , UUID() AS plain */ FROM parent", // in MariaDB that would be a type of its own
+		"CREATE TABLE IF NOT EXISTS copied LIKE counter", "RENAME TABLE copied TO moved", "DROP TABLE IF EXISTS moved",
 		"CREATE OR REPLACE VIEW seen AS SELECT n + $K AS n FROM counter", "CREATE PROCEDURE bump() BEGIN UPDATE counter SET n = n + $K; TRUNCATE trail; END", "CALL bump()",
 	}
 )

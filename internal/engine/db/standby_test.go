@@ -2,14 +2,15 @@ package db_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/engine/bundle"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 )
@@ -125,9 +126,12 @@ func TestHeatMapWarmsTheWorkingSetEvenAfterItIsRewritten(t *testing.T) {
 			w.Errorf("after warming, reads took %v", took)
 		}
 		time.Sleep(time.Hour)
-		isBundle := func(e objstore.Entry) bool { return strings.HasSuffix(e.Name, ".bundle") }
-		if maps := len(slices.DeleteFunc(w.stored("heat"), isBundle)); maps != 1 {
-			w.Errorf("%d heat maps are stored", maps)
+		heatMap, err := w.objects.Get(w.Context(), layout.Heat(w.id, d.Manifest().Heat.ID), objstore.Range{})
+		w.must(err)
+		_, bundles, err := bundle.DecodeMap(heatMap)
+		w.must(err)
+		if stored := w.stored("heat"); len(stored) != 1+len(bundles) {
+			w.Errorf("the last heat map lists %d bundles, and the store has %v", len(bundles), stored)
 		}
 	})
 }

@@ -108,13 +108,17 @@ func TestTemplates(t *testing.T) {
 		`insert into t values ('it''s', "a\"b", now(6), _binary'x', -1)`:         "insert into t values (?, ?, now(6), _binary'x', -?)",
 		"delete from t where a in (.5, 1e3, 0x10, x'10', 99999999999999999999)":  "delete from t where a in (.5, 1e3, 0x10, x'10', 99999999999999999999)",
 		"select a from t where d > date '2027-01-04' and j->'$.a' = 'x' 'y'":     "select a from t where d > date '2027-01-04' and j->'$.a' = 'x' 'y'",
-		"select a from t where id = 1; select 2":                                 "select a from t where id = ?",
+		"select a from t where id = 1; select 2":                                 "select a from t where id = ?, and then select 2",
 		"select a from t where id = ?":                                           "",
 		"show tables like 'a'":                                                   "",
 	} {
 		var got string
-		if s, _, _ := templates.Match(text, sqlparser.ParserOptions{}); s != nil {
+		s, _, rest := templates.Match(text, sqlparser.ParserOptions{})
+		if s != nil {
 			got = s.Text
+		}
+		if rest != "" {
+			got += ", and then " + rest
 		}
 		if got != want {
 			t.Errorf("%s: got %q, want %q", text, got, want)
