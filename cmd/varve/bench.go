@@ -52,6 +52,7 @@ Workloads:
   point-reads   only reads of photos, at --rate
   scans         ranges of the archive's index, then the whole archive
   vouchers      inserts with a random unique key
+  stock         transactions take from one row WHERE stock > 0, until it has sold out
   load          only fill the tables, and keep them for a run with --loaded and the same --seed
 
 To test terabytes on a small disk, varve simstore can compute rows instead of storing them. Give

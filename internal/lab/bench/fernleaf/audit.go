@@ -32,6 +32,8 @@ func (r *run) audit(ctx context.Context) error {
 		steps = r.mixAudit()
 	} else if r.Workload == Vouchers {
 		steps = []auditStep{{"vouchers", r.sales.Load(), auditRows, r.auditVouchers}}
+	} else if r.Workload == Stock {
+		steps = []auditStep{{"the stock", 1, 1, r.auditStock}}
 	}
 	return r.check(ctx, steps...)
 }

@@ -40,11 +40,13 @@ const (
 	Scans Workload = "scans"
 	// Vouchers inserts rows that have a random unique key.
 	Vouchers Workload = "vouchers"
+	// Stock takes from one row by a guarded update, in a transaction, until it has sold out.
+	Stock Workload = "stock"
 	// Load only fills the tables, and leaves them for a later run.
 	Load Workload = "load"
 )
 
-var workloads = []Workload{Mix, OneRow, FloodedRow, Sales, HotRow, ReadCounter, PointReads, Scans, Vouchers, Load}
+var workloads = []Workload{Mix, OneRow, FloodedRow, Sales, HotRow, ReadCounter, PointReads, Scans, Vouchers, Stock, Load}
 
 func (w Workload) isMix() bool { return w == Mix || w == OneRow || w == FloodedRow }
 
@@ -152,6 +154,8 @@ func (c Config) validateSales() error {
 		return errors.New("the tries cannot be negative")
 	case !c.Workload.isMix() && c.Workload != Load && (c.Sale != Interactive || c.Tries > 0):
 		return errors.New("only a mix has forms of sale, and a limit on tries")
+	case c.Workload == Stock && (c.Rate == 0 || c.Databases > 1):
+		return errors.New("the stock is for one database, and needs a rate")
 	case c.Sale != Interactive && (c.ColdShare > 0 || c.Workload == FloodedRow):
 		return errors.New("cold reads and a flooded row need the interactive sale")
 	}

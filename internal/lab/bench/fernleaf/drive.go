@@ -112,6 +112,8 @@ func (d *driver) streams() []stream {
 		return []stream{{d.Rate, d.sendRead}}
 	case Vouchers:
 		return []stream{{d.Rate, d.sendVoucher}}
+	case Stock:
+		main.send = d.sendBid
 	case Mix, OneRow:
 		main.send, reads.send = d.sendTransaction, d.sendView
 		if d.Rate == 0 && d.ReadRate > 0 { // or a faster server's commits would each bear the cost of fewer reads
@@ -151,6 +153,16 @@ func (d *driver) sendSale(ctx context.Context, due time.Time) error {
 		}
 	}
 	return nil
+}
+
+// sendSimple is for a workload that has one database, and one kind of transaction.
+func (d *driver) sendSimple(ctx context.Context, due time.Time, try func(*conn) error) error {
+	err := d.retry(ctx, d.tenants[0].pool, try)
+	if err == nil {
+		d.tally.commits.Add(1)
+		d.recent.Record(d.record(&d.plain, due))
+	}
+	return err
 }
 
 func (d *driver) sendRead(ctx context.Context, due time.Time) error {

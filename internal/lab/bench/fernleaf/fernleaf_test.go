@@ -58,6 +58,7 @@ func TestWorkloads(t *testing.T) {
 		{func(c *Config) { c.Workload, c.Sale, c.ImageShare = Mix, OneCall, 0.1 }, "cooler sales"},
 		{func(c *Config) { c.Workload, c.Sale, c.Text = OneRow, OneCall, true }, "edits  "},
 		{func(c *Config) { c.Workload, c.Sale, c.ImageShare, c.Tries = Mix, OnePacket, 0.1, 3 }, "turned away"},
+		{func(c *Config) { c.Workload = Stock }, "books balance"},
 		{func(c *Config) { c.Workload = PointReads }, "point reads"},
 		{func(c *Config) { c.Workload, c.ArchiveRows = Scans, 2001 }, "table scan"},
 	} {

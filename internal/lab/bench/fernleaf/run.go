@@ -136,9 +136,12 @@ func (r *run) trade(ctx context.Context, report *Report) (err error) {
 		}
 	}
 	if r.Workload.isMix() {
-		if err := r.prepareMix(ctx); err != nil {
-			return err
-		}
+		err = r.prepareMix(ctx)
+	} else if r.Workload == Stock {
+		err = r.prepareStock(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	if r.GeneratedPhotos > 0 && r.Workload != Vouchers { // as filling the table would have, this warms the cache
 		r.announce("reading each of the %d photos in use", r.Photos)

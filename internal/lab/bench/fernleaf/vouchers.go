@@ -58,7 +58,7 @@ func (d *driver) sendVoucher(ctx context.Context, due time.Time) error {
 	number := d.sales.Add(1)
 	id, code := d.newVoucher(number)
 	inDoubt := false
-	err := d.retry(ctx, d.tenants[0].pool, func(c *conn) error {
+	return d.sendSimple(ctx, due, func(c *conn) error {
 		if number%takenEvery == 0 && d.GeneratedVouchers > 0 && !inDoubt {
 			if err := d.tryTakenCode(c, id); err != nil {
 				return err
@@ -66,11 +66,6 @@ func (d *driver) sendVoucher(ctx context.Context, due time.Time) error {
 		}
 		return d.commitOnce(c, &inDoubt, func() error { return c.changeOne(insertVoucher, id, code) })
 	})
-	if err == nil {
-		d.tally.commits.Add(1)
-		d.recent.Record(d.record(&d.plain, due))
-	}
-	return err
 }
 
 // tryTakenCode checks that the server finds a duplicate which it has never read.
