@@ -193,7 +193,7 @@ func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint, permit
 	}
 	if permit != nil || t.opts.Asynchronous { // what comes after these does not wait for Commit to return
 		m.db.Expose(commit.Seq)
-		m.endLead(time.Now()) // which would only lengthen the readers' waits
+		m.objectToLead(time.Now()) // which would only lengthen the readers' waits
 	}
 	changes.seq = commit.Seq
 	m.recent.recordLocked(changes, next)

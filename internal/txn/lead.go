@@ -21,6 +21,9 @@ const (
 	// Under a lead nobody waits, so one client who polls quickly looks like a crowd. After each leadTerm there is therefore
 	// a leadPause, in which only reads that really wait can earn another. It outlasts the longest lead and a review.
 	leadTerm, leadPause = 5 * time.Minute, time.Second
+	// So many objections within a leadPeriod end the lead. A row that is bound by the store makes at least
+	// eight. One alone is chance, and costs far less than a leadPeriod in which all the readers wait.
+	objectionsToEnd = 6
 )
 
 // leadDemand is what a Manager knows of who would gain by a lead, and who would lose.
@@ -30,9 +33,11 @@ type leadDemand struct {
 	mu       sync.Mutex
 	reviewed time.Time
 	begun    uint64    // Manager.begun at that review
-	ended    time.Time // the last call of endLead
+	ended    time.Time // when there were last objectionsToEnd
 	renewed  time.Time
 	term     time.Time // when the present one began, or the next may
+
+	objections [objectionsToEnd]time.Time // the latest, oldest first
 }
 
 // noteMeeting hears that a read has waited for a commit, or would have but for the lead.
@@ -65,11 +70,16 @@ func (l *leadDemand) renewLocked(now time.Time) time.Duration {
 	return leadPeriod
 }
 
-// endLead keeps the lead at zero for leadPeriod.
-func (m *Manager) endLead(now time.Time) {
+// objectToLead hears of a wait that a lead makes longer. While those are frequent, and for a leadPeriod after, there is none.
+func (m *Manager) objectToLead(now time.Time) {
 	l := &m.lead
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	copy(l.objections[:], l.objections[1:])
+	l.objections[objectionsToEnd-1] = now
+	if now.Sub(l.objections[0]) > leadPeriod {
+		return
+	}
 	if now.Sub(l.ended) > leadPeriod {
 		m.db.DateAhead(0)
 	}

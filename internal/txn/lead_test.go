@@ -217,6 +217,52 @@ func repeat(clients int, pause time.Duration, work func()) (stop func()) {
 	}
 }
 
+func (w *world) showAndChange(key string, opts Options) {
+	tx := w.Begin(opts)
+	w.get(tx, key, Access{Mode: Update, Explicit: true})
+	w.must(tx.ConfirmShown(w.Context()))
+	w.put(tx, key, "2")
+	w.commit(tx)
+}
+
+func TestOnlyFrequentObjectionsEndTheLead(t *testing.T) {
+	underPermit := Options{Permit: func(context.Context) (Permit, error) { return standingPermit{}, nil }}
+	for name, c := range map[string]struct {
+		clients  int
+		pause    time.Duration
+		opts     Options
+		wantLead bool
+	}{
+		"three meet at a row now and then": {3, 3 * time.Second, Options{}, true},
+		"a named lock each second":         {1, time.Second, underPermit, true},
+		"a named lock all the time":        {1, ms, underPermit, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSlowWorld(t, func(w *world) {
+				defer repeat(3, ms, func() { w.set("a", "2") })()
+				defer repeat(20, 50*ms, func() { w.readOnly("a") })()
+				time.Sleep(leadPeriod)
+				defer repeat(1, c.pause, func() {
+					var all sync.WaitGroup
+					for range c.clients {
+						all.Go(func() { w.showAndChange("b", c.opts) })
+						time.Sleep(ms)
+					}
+					all.Wait()
+				})()
+				time.Sleep(leadPeriod)
+				for range 50 {
+					time.Sleep(100 * ms)
+					if lead := w.db.Stats().Lead; (lead > 0) != c.wantLead {
+						w.Errorf("the lead is %v", lead)
+						return
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestCommitsAreDatedAheadOnlyWhileThatSparesReadsAndSlowsNoRow(t *testing.T) {
 	for name, read := range map[string]func(w *world, key string){
 		"point": func(w *world, key string) { w.readOnly(key) },
@@ -255,13 +301,7 @@ func TestCommitsAreDatedAheadOnlyWhileThatSparesReadsAndSlowsNoRow(t *testing.T)
 				expect("with one reader of a busy row", false)
 				stop = readers(20, "a")
 				expect("with many", true)
-				stopQueue := repeat(3, ms, func() {
-					tx := w.Begin(Options{})
-					w.get(tx, "b", Access{Mode: Update, Explicit: true})
-					w.must(tx.ConfirmShown(w.Context()))
-					w.put(tx, "b", "2")
-					w.commit(tx)
-				})
+				stopQueue := repeat(3, ms, func() { w.showAndChange("b", Options{}) })
 				expect("with a store-bound row", false)
 				stopQueue()
 				expect("once that had ended", true)

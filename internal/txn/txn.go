@@ -263,7 +263,7 @@ func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 	}
 	began := time.Now()
 	if !t.ended && seq > t.m.source.Visible() && t.scheduler.StoreWaitBegan(began) {
-		t.m.endLead(began) // a row that takes one commit for each wait would lose a quarter of its turns to it
+		t.m.objectToLead(began) // a row that takes one commit for each wait would lose a quarter of its turns to it
 	}
 	defer t.scheduler.StoreWaitEnded(began)
 	ctx, cancel := t.withStoreTimeout(ctx)

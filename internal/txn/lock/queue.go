@@ -36,17 +36,18 @@ func (t *Table) Queue(span kv.Span) Queue {
 	return Queue{Waiters: len(e.queue), Turns: e.turns, AllWaiters: t.stats.Waiting, StoreWait: time.Unix(0, e.storeWait)}
 }
 
-// NoteStoreWait marks the queues of all that the owner holds, and reports whether any has had a waiter since it was last free.
-func (o *Owner) NoteStoreWait(now time.Time) (queued bool) {
+// NoteStoreWait marks the queues of all that the owner holds. It reports whether the wait is a link of a
+// chain: whether one of them has been passed on, and has already been marked, since it was last free.
+func (o *Owner) NoteStoreWait(now time.Time) (chained bool) {
 	o.table.mu.Lock()
 	defer o.table.unlock()
 	for _, h := range o.holds {
 		if h.entry != nil {
+			chained = chained || h.entry.turns > 0 && h.entry.storeWait != 0
 			h.entry.storeWait = now.UnixNano()
-			queued = queued || len(h.entry.queue) > 0 || h.entry.turns > 0
 		}
 	}
-	return queued
+	return chained
 }
 
 // Trim ends the waits of the Dismissible requests for exactly span, apart from those in the first places of its queue.
