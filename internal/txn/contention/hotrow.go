@@ -29,6 +29,8 @@ const (
 	// The queue that is left has no more than one in keptShare of the connections, but room for usualKeptWaiters,
 	// so that random gaps between arrivals do not leave the row idle. A slow row keeps as few as minKeptWaiters.
 	keptShare, usualKeptWaiters, minKeptWaiters = 8, 8, 2
+	// A store-bound row's holder is itself waiting for its turn, behind the last commit. Each waiter adds a write to the store to every wait.
+	storeBoundWaiters = 1
 	// Of those who are waiting when shedding begins, this many times that length keep their places.
 	trimSlack = 4
 	// Its connections count as shared if one arrival in sharedEvery shows signs of that.
@@ -225,8 +227,8 @@ func (h *hotRow) limitLocked(a arrival) int {
 	}
 	inTarget := perSecond * targetWait.Seconds()
 	kept := max(min(int(2*inTarget), usualKeptWaiters), minKeptWaiters)
-	if h.storeBound && h.swelling { // the next arrival will come before the row could fall idle
-		kept = 1
+	if h.storeBound {
+		kept = storeBoundWaiters
 	}
 	return max(min(int(inTarget), a.connections/keptShare), kept)
 }

@@ -192,11 +192,11 @@ func (s *Scheduler) turnedAwayFrom(span kv.Span) rejection {
 	c, all := s.opts.Client, &s.shared.hotRows
 	id, queue, now := idOf(span), s.shared.locks.Queue(span), time.Now()
 	c.noteRow(id, true)
-	h := all.load()[id]
-	if h == nil && queue.Waiters < minKeptWaiters {
+	h, storeBound := all.load()[id], now.Sub(queue.StoreWait) < storeBoundTime
+	if h == nil && queue.Waiters < minStandingWaiters && (!storeBound || queue.Waiters < storeBoundWaiters) {
 		return rejection{}
 	}
-	a := arrival{Queue: queue, gap: c.gap(id), expendable: s.expendable(), storeBound: now.Sub(queue.StoreWait) < storeBoundTime}
+	a := arrival{Queue: queue, gap: c.gap(id), expendable: s.expendable(), storeBound: storeBound}
 	all.climate.describe(now, &a)
 	if h == nil && (queue.Waiters >= minStandingWaiters || a.siblingPerSecond > 0) {
 		h = all.watch(now, id, span.Start)
