@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// A queue is watched from this length. Shorter ones cannot take much of any pool.
+	// No shorter queue than this is standing, since it cannot take much of any pool.
 	minStandingWaiters = 16
+	// A queue is watched from that length. A store-bound one moves so slowly that it would have trebled
+	// before it was judged, so it is watched from this.
+	minSlowWaiters = 2
 	// It is judged in windows, each of which lasts for windowTime, for windowEvents arrivals or turns, and for
 	// minWindowTurns. So a queue that does not move, as behind one long holder, is never judged at all.
 	windowTime, windowEvents, minWindowTurns = 200 * time.Millisecond, 16, 2
@@ -114,17 +117,21 @@ type arrival struct {
 	siblingPerSecond float64
 }
 
+func (a *arrival) watched() bool {
+	return a.Waiters >= minStandingWaiters || a.storeBound && a.Waiters >= minSlowWaiters
+}
+
 // admit reports whether an arrival may join the queue.
 func (h *hotRow) admit(now time.Time, a arrival) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now.Sub(h.lastLong) > forgetTime || h.refusal == nil && a.Waiters < minStandingWaiters {
+	if now.Sub(h.lastLong) > forgetTime || h.refusal == nil && !a.watched() {
 		h.resetLocked(now, a.Queue)
 	}
 	h.countLocked(now, a)
 	h.decideLocked(now, a)
 	full := h.refusal != nil && a.Waiters >= h.limitLocked(a)
-	if full || h.refusal == nil && a.Waiters >= minStandingWaiters {
+	if full || h.refusal == nil && a.watched() {
 		h.lastLong = now
 	}
 	return !full || !a.expendable
@@ -205,7 +212,7 @@ func (h *hotRow) adjustIntervalLocked() {
 }
 
 func (h *hotRow) standingLocked() bool {
-	return h.undrained >= windowsToStand && h.waiters > h.turnsInTargetLocked()
+	return h.undrained >= windowsToStand && h.waiters >= minStandingWaiters && h.waiters > h.turnsInTargetLocked()
 }
 
 func (h *hotRow) threatensLocked(now time.Time, a arrival) bool {

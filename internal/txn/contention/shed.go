@@ -198,7 +198,7 @@ func (s *Scheduler) turnedAwayFrom(span kv.Span) rejection {
 	}
 	a := arrival{Queue: queue, gap: c.gap(id), expendable: s.expendable(), storeBound: storeBound}
 	all.climate.describe(now, &a)
-	if h == nil && (queue.Waiters >= minStandingWaiters || a.siblingPerSecond > 0) {
+	if h == nil && (a.watched() || a.siblingPerSecond > 0) {
 		h = all.watch(now, id, span.Start)
 	}
 	if h == nil {
