@@ -12,7 +12,7 @@ func TestMovingInComparesDefinitions(t *testing.T) {
 		j CHAR(5) CHARSET latin1 DEFAULT 'é ', k BINARY(4) DEFAULT 'a', l VARBINARY(4) DEFAULT x'ff00', m BIT(9) DEFAULT 5, n ENUM('a''b', 'what?') DEFAULT 'a''b',
 		o SET('a', 'b') DEFAULT 'b,a', p YEAR DEFAULT 0, q TIME(2) DEFAULT '1:02', r TIMESTAMP NULL DEFAULT '2020-01-02 03:00:00', s DATETIME(6) DEFAULT NOW(6) ON UPDATE NOW(6),
 		t DATE DEFAULT (CURDATE()), u INT DEFAULT (-5), v INT DEFAULT (NULL), w TEXT DEFAULT ('a'), x INT AS (c + 1), y INT INVISIBLE DEFAULT 1, z GEOMETRYCOLLECTION,
-		aa ENUM('a') NOT NULL, up INT, KEY (c DESC, g(5)), KEY (g(20)), KEY USING HASH (d), FOREIGN KEY (up) REFERENCES t (id) ON UPDATE RESTRICT,
+		aa ENUM('a') NOT NULL, up INT, KEY (c DESC, g(5)), KEY (g(20)), FULLTEXT (g, h), KEY USING HASH (d), FOREIGN KEY (up) REFERENCES t (id) ON UPDATE RESTRICT,
 		FOREIGN KEY (up, u) REFERENCES t (id, up) ON DELETE CASCADE);`
 	fromEachServer(t, func(t *testing.T, old oldServer, node string) {
 		m := newMoving(t, old, node, "shop")

@@ -342,7 +342,7 @@ func TestMovingInKeepsTheTypesInDocuments(t *testing.T) {
 	m.cutOver(0)
 	m.expectEqual()
 	for _, path := range []string{"$", "$[2000]", "$.b[0].x", "$.b[1][0]", "$.b[2]", "$.aa.x", "$.aa.y[0]", "$.c"} {
-		query := "SELECT n, REPLACE(JSON_TYPE(v->'" + path + "'), 'TIMESTAMP', 'DATETIME') FROM t" // see docs/known-issues.md
+		query := "SELECT n, JSON_TYPE(v->'" + path + "') FROM t"
 		if diff := cmp.Diff(rowsInOrder(t, m.source, query), rowsInOrder(t, m.target, query)); diff != "" {
 			t.Errorf("%s (-source +Varve):\n%s", query, diff)
 		}
