@@ -128,6 +128,7 @@ We asked all three servers about 54 odd columns.
 | **The lines of `SHOW CREATE TABLE`** | Chosen. Literals are decoded. Of an expression, only its presence counts. |
 
 Names of keys are left out: where MySQL called an index `b`, Varve called it `b_2`. An index that only Varve has is let pass.
+The first version gave a false alarm in half of its runs: it asked on connections that had applied DDL, and were still in that statement's time zone.
 
 This work found two losses in the copy itself.
 

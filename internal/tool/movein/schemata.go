@@ -44,6 +44,7 @@ func (ours schema) differenceFrom(theirs schema) error {
 
 // schemaOf takes a server's own tables.
 func (m *Move) schemaOf(ctx context.Context, s server, byName map[string]*table) (schema, error) {
+	s.pool = s.raw // whose sessions no step has left in another time zone or sql_mode
 	tables := slices.Collect(maps.Values(byName))
 	creates := make([]string, len(tables))
 	if err := m.inParallel(ctx, len(tables), func(ctx context.Context, i int) (err error) {
