@@ -2,7 +2,6 @@ package parse
 
 import (
 	"strings"
-	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -119,8 +118,7 @@ var usualBoundaries = func() map[string]*Statement {
 	all := map[string]*Statement{}
 	for _, text := range []string{"begin", startTransaction, "commit", "rollback"} {
 		for _, spelled := range []string{strings.ToLower(text), strings.ToUpper(text)} {
-			all[spelled], _ = parseBoundary(spelled)
-			all[spelled].shape = new(atomic.Pointer[string])
+			all[spelled], _ = parseOne(spelled, 0)
 		}
 	}
 	return all

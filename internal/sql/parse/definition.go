@@ -2,9 +2,8 @@ package parse
 
 import "github.com/dolthub/vitess/go/vt/sqlparser"
 
-// The library's parser forgets much of what a definition says, and lacks more. So statements
-// that define tables, indexes and databases have a grammar of their own (grammar*.go), and
-// these nodes. Only the expressions and queries inside them go to the library's parser.
+// sqlparser's nodes forget much of what a definition says, and lack more. So statements that
+// define tables, indexes and databases have these nodes.
 
 // Definition is the AST of one of those statements.
 type Definition interface {
@@ -65,6 +64,7 @@ type CreateTable struct {
 	definition
 	Table       ObjectName
 	IfNotExists bool
+	Temporary   bool
 	Clauses     []Clause
 	Like        *ObjectName
 

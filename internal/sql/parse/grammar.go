@@ -1,48 +1,13 @@
 package parse
 
 import (
-	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// grammar parses a Definition or a Show by recursive descent. Its methods fail by panicking with a
-// refusal, which parseDefinition recovers.
-type grammar struct {
-	*draft
-	next      int
-	clauses   []Clause
-	statement *Statement // learns what the library's parser finds in the expressions
-}
-
-// parseDefinition gives s its AST if the tokens begin a Definition, a Show or a choice of roles.
-func (s *Statement) parseDefinition(text string, tokens []Token) (err error) {
-	if len(tokens) == 0 || !tokens[0].Is("create", "alter", "drop", "rename", "show", "describe", "desc", "explain", "analyze", "optimize", "set") {
-		return nil
-	}
-	defer sqlerr.Catch(&err)
-	g := &grammar{draft: &draft{text: text, tokens: tokens}, statement: s}
-	var ast sqlparser.Statement
-	if g.isShow() {
-		ast = g.show()
-	} else if tokens[0].Is("analyze", "optimize") {
-		ast = g.maintain()
-	} else if ast = g.roleStatement(); ast == nil {
-		if ast = g.definition(); ast == nil {
-			return nil
-		}
-	}
-	if g.next < len(tokens) {
-		g.fail()
-	}
-	s.AST, s.Tokens, s.tokens = ast, tokens, len(tokens)
-	return nil
-}
-
+// definition returns nil, and takes nothing, unless the statement is a Definition.
 func (g *grammar) definition() Definition {
 	switch {
 	case g.take("create database"), g.take("create schema"):
@@ -65,10 +30,13 @@ func (g *grammar) definition() Definition {
 		return g.createIndex(&IndexClause{FullText: true})
 	case g.take("drop index"):
 		return g.dropIndex()
-	case g.take("rename table"), g.take("rename tables"):
+	case g.take("rename"):
+		g.expect("table", "tables")
 		return g.renameTables()
 	case g.take("create temporary table"):
-		g.refuse("Temporary tables are not supported; use WITH, or an ordinary table")
+		create := g.createTable()
+		create.Temporary = true
+		return create
 	case g.at(0).Is("create") && g.at(1).Is("spatial", "vector") && g.at(2).Is("index"):
 		g.refuseIndex()
 	case g.take("drop"):
@@ -91,20 +59,20 @@ func (g *grammar) database(d *DefineDatabase) Definition {
 
 var droppable = map[string]Object{
 	"database": DatabaseObject, "schema": DatabaseObject, "table": TableObject, "tables": TableObject,
-	"view": ViewObject, "trigger": TriggerObject, "procedure": ProcedureObject,
+	"view": ViewObject, "trigger": TriggerObject, "procedure": ProcedureObject, "function": FunctionObject,
 }
 
 func (g *grammar) drop() Definition {
 	d := &Drop{Temporary: g.take("temporary")}
 	if d.Object = droppable[strings.ToLower(g.peek().Text)]; d.Object == "" || d.Temporary && d.Object != TableObject {
-		return nil
+		g.fail()
 	}
 	g.next++
 	d.IfExists = g.take("if exists")
 	switch d.Object {
 	case DatabaseObject:
 		d.Names = []ObjectName{{Database: g.name()}}
-	case TriggerObject, ProcedureObject:
+	case TriggerObject, ProcedureObject, FunctionObject:
 		d.Names = []ObjectName{g.objectName()}
 	default:
 		g.list(func() { d.Names = append(d.Names, g.objectName()) })
@@ -122,41 +90,6 @@ func (g *grammar) renameTables() Definition {
 	})
 	return r
 }
-
-func (g *grammar) peek() Token { return g.at(g.next) }
-
-// take passes some keywords or symbols, which are separated by spaces, if they come next.
-func (g *grammar) take(words string) bool {
-	i := g.next
-	for word := range strings.SplitSeq(words, " ") {
-		if !g.at(i).Is(word) {
-			return false
-		}
-		i++
-	}
-	g.next = i
-	return true
-}
-
-// takeOne returns the first of the choices that it can take, or "".
-func (g *grammar) takeOne(choices ...string) string {
-	if i := slices.IndexFunc(choices, g.take); i >= 0 {
-		return choices[i]
-	}
-	return ""
-}
-
-func (g *grammar) expect(choices ...string) string {
-	taken := g.takeOne(choices...)
-	if taken == "" {
-		g.fail()
-	}
-	return taken
-}
-
-func (g *grammar) fail() { sqlerr.Abort(g.syntaxError(g.next, "syntax error")) }
-
-func (g *grammar) refuse(message string) { sqlerr.Abort(sqlerr.Unsupported.New("%s", message)) }
 
 // These bound the work of a statement, some of which grows with the square of its lists. The second is the most members of an ENUM.
 const (
@@ -187,22 +120,13 @@ func (g *grammar) parenthesizedList(item func()) {
 	g.expect(")")
 }
 
-// token takes a token of one of the given kinds, and returns its value.
-func (g *grammar) token(kinds ...TokenKind) string {
-	if !slices.Contains(kinds, g.peek().Kind) {
-		g.fail()
-	}
-	g.next++
-	return g.at(g.next - 1).Value()
-}
-
 // reserved are those of MySQL's reserved words that could be taken for a name where one may be left out.
 var reserved = []string{"check", "constraint", "foreign", "index", "key", "like", "on", "primary", "select", "to", "unique", "using", "if", "not", "null", "default"}
 
 func (g *grammar) atName() bool { return g.peek().Kind <= Name && !g.peek().Is(reserved...) }
 
 func (g *grammar) name() string {
-	if !g.atName() && !g.peek().Is(overReserved...) {
+	if !g.atName() && !g.peek().Is("primary") {
 		g.fail()
 	}
 	return g.token(Word, Name)
@@ -236,39 +160,3 @@ func (g *grammar) integer() int {
 	g.next++
 	return int(n)
 }
-
-// textUpTo takes the tokens before end, and returns them without comments.
-func (g *grammar) textUpTo(end int) string {
-	if end <= g.next || end > len(g.tokens) {
-		g.fail()
-	}
-	text := " " + portableText(g.text, g.tokens[g.next:end])
-	g.next = end
-	return text
-}
-
-// parseUpTo has the library's parser read the tokens before end, after a prefix.
-func (g *grammar) parseUpTo(end int, prefix string) sqlparser.Statement {
-	inner, err := parseOne(prefix+g.textUpTo(end), g.statement.origin)
-	if err != nil {
-		sqlerr.Abort(err)
-	}
-	g.statement.Params += inner.Params
-	g.statement.Spatial = g.statement.Spatial || inner.Spatial
-	return inner.AST
-}
-
-// expressionUpTo is parseUpTo for one expression.
-func (g *grammar) expressionUpTo(end int) sqlparser.Expr {
-	first := g.next
-	if query, ok := g.parseUpTo(end, "select ").(*sqlparser.Select); ok && len(query.SelectExprs) == 1 {
-		if item, ok := query.SelectExprs[0].(*sqlparser.AliasedExpr); ok && item.As.IsEmpty() {
-			return item.Expr
-		}
-	}
-	g.next = first
-	g.fail()
-	return nil
-}
-
-func (g *grammar) parenthesized() sqlparser.Expr { return g.expressionUpTo(g.closing(g.next) + 1) }

@@ -30,19 +30,31 @@ func (g *grammar) column(c *ColumnClause) {
 		c.Type = sqlparser.ColumnType{Type: "bigint", Unsigned: true}
 		g.serial(c)
 	} else {
-		c.Type = g.dataType()
+		c.Type = g.typeName()
+		g.typeSize(&c.Type)
 	}
 	for g.typeAttribute(&c.Type) || g.columnAttribute(c) || g.columnConstraint(c) {
 	}
 }
 
-func (g *grammar) dataType() (t sqlparser.ColumnType) {
+func (g *grammar) typeName() (t sqlparser.ColumnType) {
 	i := slices.IndexFunc(typeNames, func(spellings []string) bool { return g.takeOne(spellings...) != "" })
 	if i < 0 {
 		g.fail()
 	}
 	t.Type = strings.TrimSuffix(typeNames[i][0], " precision")
 	g.statement.Spatial = g.statement.Spatial || IsSpatialType(t.Type)
+	return t
+}
+
+// IsSpatialType reports whether name is that of a spatial type, and so of its constructor.
+func IsSpatialType(name string) bool {
+	name = strings.TrimPrefix(strings.ToLower(name), "multi")
+	return strings.HasPrefix(name, "geom") || slices.Contains([]string{"point", "linestring", "polygon"}, name)
+}
+
+// typeSize parses the parentheses after a type's name.
+func (g *grammar) typeSize(t *sqlparser.ColumnType) {
 	switch {
 	case t.Type == "enum" || t.Type == "set":
 		g.parenthesizedList(func() { t.EnumValues = append(t.EnumValues, g.member()) })
@@ -55,7 +67,6 @@ func (g *grammar) dataType() (t sqlparser.ColumnType) {
 	case strings.Contains(t.Type, "var"):
 		g.fail()
 	}
-	return t
 }
 
 func (g *grammar) length() *sqlparser.SQLVal {
@@ -157,21 +168,18 @@ var NowSynonyms = []string{"current_timestamp", "now", "localtime", "localtimest
 
 // defaultValue parses a literal, the current time, or an expression in parentheses.
 func (g *grammar) defaultValue() sqlparser.Expr {
-	last := g.next
-	switch t, after := g.peek(), g.at(g.next+1); {
-	case t.Is("("):
-		return &sqlparser.ParenExpr{Expr: g.parenthesized()}
-	case t.Is(NowSynonyms...):
-		last = max(last, g.closing(last+1))
-	case t.Kind == Word && after.Is("("): // as MariaDB writes it
-		return &sqlparser.ParenExpr{Expr: g.expressionUpTo(g.closing(last+1) + 1)}
-	case t.Is("+", "-") && after.Kind == Number, t.Kind == Word && (after.Kind == String || after.Kind == Bytes) && !t.Is("null"):
-		last++ // a sign, a character set or a type comes first
-	case t.Kind != String && t.Kind != Number && t.Kind != Bytes && !t.Is("null", "true", "false"):
-		g.fail()
+	switch t, after := g.peek(), g.ahead(1); {
+	case t.Is(NowSynonyms...), t.Is("null", "true", "false"), g.atTypedLiteral():
+		return g.operand(g.keyword())
+	case t.Is("("), t.Kind == Word && after.Is("("): // the second as MariaDB writes it
+		return &sqlparser.ParenExpr{Expr: g.operand(g.keyword())}
+	case t.Is("+", "-") && after.Kind == Number:
+		return signed(&sqlparser.UnaryExpr{Operator: g.advance().Text, Expr: g.literal()})
+	case strings.HasPrefix(t.keyword(), "_"), t.Is("binary"): // a COLLATE that follows is the column's
+		g.next++
+		g.require(after.Kind == String || after.Kind == Bytes)
+		return &sqlparser.UnaryExpr{Operator: t.keyword() + " ", Expr: g.literal()}
 	}
-	for g.at(last).Kind == String && g.at(last+1).Kind == String {
-		last++
-	}
-	return g.expressionUpTo(last + 1)
+	g.require(!g.sees("?"))
+	return g.literal()
 }

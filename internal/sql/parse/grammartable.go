@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"strings"
 
-	"github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-func (g *grammar) createTable() Definition {
+func (g *grammar) createTable() *CreateTable {
 	c := &CreateTable{IfNotExists: g.take("if not exists"), Table: g.objectName()}
 	if like := g.takeOne("like", "( like"); like != "" {
 		c.Like = new(g.objectName())
@@ -27,12 +25,7 @@ func (g *grammar) createTable() Definition {
 	g.partitioning()
 	c.Ignore, c.Replace = g.take("ignore"), g.take("replace")
 	if g.take("as") || g.startsQuery(g.next) || c.Ignore || c.Replace {
-		if !g.startsQuery(g.next) {
-			g.fail()
-		}
-		if c.Query, _ = g.parseUpTo(len(g.tokens), "").(sqlparser.SelectStatement); c.Query == nil || c.Query.GetInto() != nil {
-			g.fail()
-		}
+		c.Query = g.query()
 	}
 	c.Clauses = g.clauses
 	return c
@@ -192,7 +185,7 @@ func (g *grammar) partitioning() {
 	if !g.take("partition by") {
 		return
 	}
-	for g.next < len(g.tokens) && !g.startsQuery(g.next) && !g.peek().Is("as", "ignore", "replace") {
+	for !g.atEnd() && !g.startsQuery(g.next) && !g.peek().Is("as", "ignore", "replace") {
 		g.next = max(g.next, g.closing(g.next)) + 1
 	}
 	g.add(&OptionClause{Name: "partition by"})
@@ -224,7 +217,7 @@ func (g *grammar) alterTable() Definition {
 	if g.at(g.next+1).Is("import") && g.peek().Is("start", "finish", "cancel") {
 		return g.importStep(table)
 	}
-	if g.next < len(g.tokens) && !g.peek().Is("partition") {
+	if !g.atEnd() && !g.peek().Is("partition") {
 		g.list(g.alteration)
 	}
 	g.partitioning()

@@ -18,10 +18,10 @@ func TestWhatIsTooDeep(t *testing.T) {
 		"create table t (a int default (" + sum + "))":                  true,
 		"create procedure p() begin select " + sum + "; end":            true,
 		"create procedure p() " + r("begin ", 5000) + r("end; ", 5000):  true,
-		"select " + r("'a' ", 20_000):                                   true,
-		"select " + r(`'a'"b"`, 20_000):                                 true,
-		"select /* ' */ " + r(`'\'' `, 20_000):                          true,
-		"select " + r(`'x''"y' "'" `, 20_000):                           true,
+		"select " + r("'a' ", 20_000):                                   false,
+		"select " + r(`'a'"b"`, 20_000):                                 false,
+		"select /* ' */ " + r(`'\'' `, 20_000):                          false,
+		"select " + r(`'x''"y' "'" `, 20_000):                           false,
 		r("select a + a as a from (", 40) + "select 1 a" + r(") d", 40): false,
 		"select " + r("not ", 3_000_000) + "1":                          true,
 		"select 1 " + r("For\tNOT\x00", 1_500_000):                      true,
@@ -33,7 +33,7 @@ func TestWhatIsTooDeep(t *testing.T) {
 		"select " + r("(", 3000) + "a" + r(") not in (select 1)", 3000):                               true,
 		"select " + r("a not in (1, ", 3000) + "a" + r(")", 3000):                                     true,
 		"select 1 where " + r("(abs(a) and ", 4000) + "a" + r(")", 4000):                              false,
-		"select " + r("(with a as (select 1) select ", 190) + "abs(1" + r(",1", 10_000) + r(")", 191): true,
+		"select " + r("(with a as (select 1) select ", 190) + "abs(1" + r(",1", 10_000) + r(")", 191): false,
 		"select " + r("(with a as (select 1) select ", 60) + "abs(1" + r(",1", 1000) + r(")", 61):     false,
 		"select " + r("(", 9000) + "1" + r(")", 9000):                                                 false,
 		"select " + r("abs(", 1000) + "1" + r(")", 1000):                                              false,
@@ -53,15 +53,13 @@ func TestWhatIsTooDeep(t *testing.T) {
 	}
 }
 
-// The library's tokenizer takes a zero byte for a quote, and would join such strings by recursion.
 func TestAZeroByteOutsideAStringIsASyntaxError(t *testing.T) {
 	if _, _, err := Parse("select 'a'"+strings.Repeat("\x00b\x00 ", 20_000), sqlparser.ParserOptions{}); !sqlerr.Syntax.Is(err) {
 		t.Errorf("got %.100v", err)
 	}
 }
 
-// KILL cannot stop the parser, so its work must be in proportion to the text. The library's walks of the tree
-// allocate as they go, so allocations measure that work without a clock.
+// KILL cannot stop the parser, so its work must be in proportion to the text. Allocations measure that work without a clock.
 func TestALongUnionIsParsedInLinearTime(t *testing.T) {
 	for _, start := range []string{"insert into t ", "create view v as "} {
 		work := func(queries int) float64 {
@@ -75,7 +73,7 @@ func TestALongUnionIsParsedInLinearTime(t *testing.T) {
 }
 
 func TestManyQueriesAreParsedLikeAFew(t *testing.T) {
-	many := "select 1 + 1" + strings.Repeat(" union all select 2", 2*fewQueries)
+	many := "select 1 + 1" + strings.Repeat(" union all select 2", 64)
 	s, rest, err := Parse(many+" for share; select 3", sqlparser.ParserOptions{})
 	if err != nil || s.Text != many+" for share" || rest != "select 3" {
 		t.Errorf("got %v, and the rest %q", err, rest)

@@ -8,7 +8,9 @@ import (
 )
 
 func TestUnreservedWordsAreNames(t *testing.T) {
-	for _, word := range overReserved {
+	for _, word := range strings.Fields(`bit_and bit_or bit_xor copy encrypted escape exclusive format inplace next now off plan primary
+		returning shared std stddev substr substring system_time transactional variance vector yes
+		group_concat json_arrayagg json_objectagg stddev_pop stddev_samp var_pop var_samp`) {
 		for _, pattern := range []string{
 			"create table @ (id int, @ int, key (@))",
 			"insert into @ (id, @) values (1, '@')",

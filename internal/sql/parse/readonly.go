@@ -15,7 +15,7 @@ const (
 	SuperReadOnlyVariable = "super_read_only"
 )
 
-// AlterReadOnly is the AST of ALTER DATABASE [name] READ ONLY [=] {0 | 1 | DEFAULT}, which the parser lacks.
+// AlterReadOnly is the AST of ALTER DATABASE [name] READ ONLY [=] {0 | 1 | DEFAULT}.
 type AlterReadOnly struct {
 	sqlparser.Commit        // only to make it a sqlparser.Statement
 	Database         string // empty for the current one
@@ -31,20 +31,21 @@ type SetReadOnly struct {
 // ReadOnlyAssignment gives one of those variables a value.
 type ReadOnlyAssignment struct{ Super, On bool }
 
-func alterReadOnlyFrom(words []Token) (alter *AlterReadOnly, ok bool) {
-	if len(words) < 5 || !words[0].Is("alter") || !words[1].Is("database", "schema") {
-		return nil, false
+// alterReadOnly returns nil, and takes nothing, unless the statement is an AlterReadOnly.
+func (g *grammar) alterReadOnly() *AlterReadOnly {
+	if !g.ahead(3).Is("only") && !(g.ahead(3).Is("read") && g.ahead(4).Is("only")) || g.takeOne("alter database", "alter schema") == "" {
+		return nil
 	}
-	alter, words = new(AlterReadOnly), words[2:]
-	if !words[0].Is("read") {
-		alter.Database, words = words[0].Value(), words[1:]
+	alter := &AlterReadOnly{}
+	if !g.sees("read") {
+		alter.Database = g.token(Word, Name, String)
 	}
-	value := words[len(words)-1]
-	if len(words) != 3 && !(len(words) == 4 && words[2].Is("=")) || !words[0].Is("read") || !words[1].Is("only") {
-		return nil, false
-	}
-	alter.On = value.Text == "1"
-	return alter, alter.On || value.Text == "0" || value.Is("default")
+	g.require(!g.inRoutine)
+	g.expect("read only =", "read only")
+	value := g.peek()
+	g.require(value.Text == "0" || value.Text == "1" || value.Is("default"))
+	alter.On = g.advance().Text == "1"
+	return alter
 }
 
 // setReadOnlyFrom returns nil unless ast is a SET GLOBAL that names one of the two variables.

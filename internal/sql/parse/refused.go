@@ -3,21 +3,18 @@ package parse
 import (
 	"strings"
 
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// refusals are statements of MySQL's that no parser here knows, by their first words. They are no errors of syntax.
+// refusals are statements of MySQL's that the grammar lacks, by their first words. They are no errors of syntax.
 var refusals = []struct{ words, instead string }{
 	{"check table", "use varve check"},
-	{"checksum table", "use varve check, or compare the sums of the rows' hashes"},
 	{"repair table", "use varve check"},
-	{"do", "use SELECT or SET"},
 	{"handler", "use SELECT"},
 	{"xa", "use an ordinary transaction"},
-	{"create function", "use a procedure with an OUT parameter, or a view"},
-	{"alter procedure", "drop the procedure and make it again"},
 	{"set password", "use ALTER USER ... IDENTIFIED BY"},
-	{"get diagnostics", "use SHOW WARNINGS"},
 	{"load xml", "use LOAD DATA LOCAL"},
 	{"lock instance", "for a consistent dump, use --single-transaction"},
 }
@@ -27,9 +24,45 @@ func refuseByFirstWords(tokens []Token) error {
 		if first, _, _ := strings.Cut(r.words, " "); len(tokens) == 0 || !tokens[0].Is(first) {
 			continue
 		}
-		if g := (&grammar{draft: &draft{tokens: tokens}}); g.take(r.words) {
+		if g := (&grammar{tokens: tokens}); g.take(r.words) {
 			return sqlerr.Unsupported.New("%s is not supported; %s", strings.ToUpper(r.words), r.instead)
 		}
 	}
 	return nil
+}
+
+// refuseUnbuilt refuses what the grammar has, and nothing can run.
+func (g *grammar) refuseUnbuilt(ast sqlparser.Statement) {
+	switch ast := WithoutHints(ast).(type) {
+	case *sqlparser.Update:
+		if ast.Returning != nil {
+			g.refuse("UPDATE ... RETURNING is not supported")
+		}
+	case *sqlparser.Delete:
+		if ast.Returning != nil {
+			g.refuse("DELETE ... RETURNING is not supported")
+		}
+	case *Do:
+		g.refuse("DO is not supported; use SELECT or SET")
+	case *GetDiagnostics:
+		g.refuse("GET DIAGNOSTICS is not supported; use SHOW WARNINGS")
+	case *AlterRoutine:
+		g.refuse("ALTER PROCEDURE is not supported; drop the procedure and make it again")
+	case *Drop:
+		if ast.Object == FunctionObject {
+			g.refuse("DROP FUNCTION is not supported")
+		}
+	case *sqlparser.DDL:
+		if ast.ProcedureSpec != nil && ObjectOf(ast.ProcedureSpec) == FunctionObject {
+			g.refuse("CREATE FUNCTION is not supported; use a procedure with an OUT parameter, or a view")
+		}
+	case *CreateTable:
+		if ast.Temporary {
+			g.refuse("Temporary tables are not supported; use WITH, or an ordinary table")
+		}
+	case *Maintain:
+		if ast.Operation == "checksum" {
+			g.refuse("CHECKSUM TABLE is not supported; use varve check, or compare the sums of the rows' hashes")
+		}
+	}
 }

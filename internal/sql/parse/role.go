@@ -36,8 +36,8 @@ type UserAttribute struct {
 	JSON             string
 }
 
-// roleStatement returns nil, and takes nothing, unless the statement chooses roles or sets an account's attribute.
-func (g *grammar) roleStatement() sqlparser.Statement {
+// setRoles returns nil, and takes nothing, unless the statement is SET ROLE or SET DEFAULT ROLE.
+func (g *grammar) setRoles() sqlparser.Statement {
 	switch {
 	case g.take("set default role"):
 		set := &DefaultRoles{Roles: g.roles()}
@@ -48,16 +48,24 @@ func (g *grammar) roleStatement() sqlparser.Statement {
 		return assignRoles("")
 	case !g.at(2).Is("=", ":=") && g.take("set role"):
 		return assignRoles(g.roles().String())
-	case (g.at(3).Is("default") || g.at(4).Is("default")) && g.take("alter user"):
-		to := g.accountName()
-		g.expect("default role")
-		return &DefaultRoles{Roles: g.roles(), To: []sqlparser.AccountName{to}}
-	case (g.at(3).Is("attribute") || g.at(4).Is("attribute")) && g.take("alter user"):
-		of := g.accountName()
-		g.expect("attribute")
-		return &UserAttribute{Of: of, JSON: g.token(String)}
 	}
 	return nil
+}
+
+// userProperty returns nil, and takes nothing, unless an account comes next, and then DEFAULT ROLE or ATTRIBUTE.
+func (g *grammar) userProperty() sqlparser.Statement {
+	word := g.ahead(1)
+	if word.Kind == AtName {
+		word = g.ahead(2)
+	}
+	if !word.Is("default", "attribute") {
+		return nil
+	}
+	account := g.accountName()
+	if g.expect("default role", "attribute") == "attribute" {
+		return &UserAttribute{Of: account, JSON: g.token(String)}
+	}
+	return &DefaultRoles{Roles: g.roles(), To: []sqlparser.AccountName{account}}
 }
 
 func assignRoles(choice string) *sqlparser.Set {

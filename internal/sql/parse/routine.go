@@ -2,7 +2,6 @@ package parse
 
 import (
 	"cmp"
-	"fmt"
 	"reflect"
 	"slices"
 	"strconv"
@@ -11,14 +10,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Views, triggers and procedures are stored as the statements that made them. This file has
-// what those statements need beyond the library's grammar, and the means to edit their text.
-
-const nestedStandIn = "varve:nested"
+// the means to take their text apart and to edit it.
 
 // Header is what the tree of a CREATE VIEW, TRIGGER or PROCEDURE leaves out.
 type Header struct {
@@ -27,69 +23,19 @@ type Header struct {
 	Definer         Extent // the whole clause
 	IfNotExists     Extent
 	Name            Extent // with its database
-	Characteristics Extent // of a procedure; empty, and where they would be, if it has none
-	parameters      Extent // of a procedure, without their parentheses
-	body            int    // the token at which the body of a trigger or a procedure begins
+	Characteristics Extent // of a procedure or a function, from the end of the token before them
+
+	parameters      Extent   // without their parentheses
+	body, afterBody int      // the tokens of a routine's body, or of a view's query
+	uncollated      []Extent // the end of each type that has the database's collation, or its BINARY
 }
 
-// Header reads the start of a statement that makes a view, a trigger or a procedure.
-func (s *Statement) Header() Header { return (&draft{tokens: s.Tokens}).header() }
-
-func (d *draft) header() (h Header) {
-	g := &grammar{draft: d}
-	if g.takeOne("create or replace", "create", "alter") == "" {
-		return h
+// Header returns that of a statement that makes a view, a trigger or a procedure. For any other it is zero.
+func (s *Statement) Header() Header {
+	if s.header == nil {
+		return Header{}
 	}
-	if g.take("algorithm =") {
-		g.next++
-	}
-	if first := g.next; g.take("definer =") {
-		if !g.take("current_user ( )") && !g.take("current_user") {
-			h.User, h.Host = g.peek().Value(), "%"
-			g.next++
-			if g.peek().Kind == AtName {
-				h.Host = strings.Trim(g.peek().Text[1:], "'\"`")
-				g.next++
-			}
-		}
-		h.Definer = Extent{d.at(first).Start, d.at(g.next - 1).End()}
-	}
-	g.takeOne("sql security definer", "sql security invoker")
-	h.Object = Object(g.takeOne("view", "trigger", "procedure"))
-	if first := g.next; g.take("if not exists") {
-		h.IfNotExists = Extent{d.at(first).Start, d.at(g.next - 1).End()}
-	}
-	h.Name.Start = g.peek().Start
-	if g.at(g.next + 1).Is(".") {
-		g.next += 2
-	}
-	h.Name.End = g.peek().End()
-	for h.Object == TriggerObject && g.next < len(d.tokens) && !g.take("for each row") {
-		g.next++
-	}
-	if g.takeOne("follows", "precedes") != "" {
-		g.next++
-	}
-	if h.Object == ProcedureObject && g.closing(g.next+1) > 0 {
-		h.parameters = Extent{g.at(g.next + 1).End(), g.at(g.closing(g.next + 1)).Start}
-		g.next = g.closing(g.next+1) + 1
-		h.Characteristics.Start = g.at(g.next - 1).End()
-		g.skipCharacteristics()
-		h.Characteristics.End = g.at(g.next - 1).End()
-	}
-	h.body = g.next
-	return h
-}
-
-func (g *grammar) skipCharacteristics() {
-	for {
-		if g.take("comment") {
-			g.next++
-		} else if g.takeOne("language sql", "deterministic", "not deterministic", "contains sql", "no sql", "reads sql data",
-			"modifies sql data", "sql security definer", "sql security invoker") == "" {
-			return
-		}
-	}
+	return *s.header
 }
 
 // Parts are pieces of the text of a CREATE VIEW, TRIGGER or PROCEDURE.
@@ -101,28 +47,18 @@ type Parts struct {
 
 // Parts takes such a statement apart, for it to be shown.
 func (s *Statement) Parts() (p Parts) {
-	d, h, end := &draft{tokens: s.Tokens}, s.Header(), len(s.Tokens)
-	for d.at(end - 1).Is(";") {
-		end--
-	}
+	h := s.Header()
+	body := s.Tokens[h.body:h.afterBody]
 	if h.Object == ViewObject {
-		h.body += slices.IndexFunc(s.Tokens[h.body:], func(t Token) bool { return t.Is("as") }) + 1
-		if d.at(end-2).Is("check") && d.at(end-1).Is("option") {
-			p.CheckOption = "CASCADED"
-			for end -= 3; !d.at(end).Is("with"); end-- {
-				p.CheckOption = strings.ToUpper(d.at(end).Text)
-			}
-		}
+		return Parts{Body: portableText(s.Text, body), CheckOption: strings.ToUpper(string(s.AST.(*sqlparser.DDL).ViewSpec.CheckOption))}
 	}
 	if h.parameters.End > 0 {
 		open := slices.IndexFunc(s.Tokens, func(t Token) bool { return t.End() == h.parameters.Start })
-		list := commentedText(s.Text, s.Tokens[open:d.closing(open)+1], h.Object)
+		list := commentedText(s.Text, s.Tokens[open:s.Tokens[open].partner+1], h.Object)
 		p.Parameters = list[1 : len(list)-1]
 	}
-	if h.Object == ViewObject {
-		p.Body = portableText(s.Text, s.Tokens[h.body:end])
-	} else if h.body < end {
-		p.Body = commentedText(s.Text, s.Tokens[h.body:end], h.Object)
+	if len(body) > 0 {
+		p.Body = commentedText(s.Text, body, h.Object)
 	}
 	return p
 }
@@ -130,171 +66,8 @@ func (s *Statement) Parts() (p Parts) {
 // Enclosed reports whether one pair of parentheses is around all of an expression.
 func Enclosed(expression string) bool {
 	tokens, err := tokenize(&lexer{text: expression}, nil)
-	return err == nil && (&draft{tokens: tokens}).closing(0) == len(tokens)-1 && len(tokens) > 0 &&
+	return err == nil && (&grammar{tokens: tokens}).closing(0) == len(tokens)-1 && len(tokens) > 0 &&
 		tokens[0].Start == 0 && tokens[len(tokens)-1].End() == len(expression)
-}
-
-// respellRoutine hides from the parser what Header reports, and the definitions inside a routine.
-func (d *draft) respellRoutine() error {
-	h := d.header()
-	if h.Object == "" {
-		return nil
-	}
-	for i, t := range d.tokens[:min(h.body, len(d.tokens))] {
-		if h.User == "" && h.Definer.has(t) || h.IfNotExists.has(t) {
-			d.replace(i, i, "")
-		} else if t.Kind == Word && h.Object == TriggerObject && (h.Name.has(t) || i == h.body-1 && !t.Is("row")) {
-			d.replace(i, i, backquote(t.Text)) // the parser takes no keyword for a trigger's name
-		}
-	}
-	if h.Object == ViewObject && d.at(0).Is("alter") {
-		d.replace(0, 0, "create or replace")
-	}
-	last := d.endOfStatement(h.body)
-	if h.Object == ViewObject || last < h.body {
-		return nil
-	}
-	if err := d.respellParameters(h); err != nil {
-		return err
-	}
-	d.markHints(h.body, last)
-	err := d.respellNested(h.body, last)
-	if h.Object == TriggerObject && !d.at(h.body).Is("begin", "set", "call", "insert", "replace", "update", "delete") {
-		d.wrap(h.body, last, "begin ", " ; end") // the parser takes no other statement by itself
-	}
-	return err
-}
-
-// respellParameters hides the character set and the collation of each of a procedure's parameters, which the parser does not take.
-func (d *draft) respellParameters(h Header) (err error) {
-	if h.parameters.End == 0 {
-		return nil
-	}
-	defer sqlerr.Catch(&err)
-	open := slices.IndexFunc(d.tokens, func(t Token) bool { return t.End() == h.parameters.Start })
-	g := &grammar{draft: d, next: open + 1}
-	d.encodings = map[int]sqlparser.ColumnType{}
-	for position := 0; g.next < d.closing(open); position++ {
-		g.takeOne("in", "out", "inout")
-		g.next += 2 // its name, and the first word of its type
-		for g.next < d.closing(open) && !g.take(",") {
-			first, encoding := g.next, d.encodings[position]
-			if g.peek().Is("char", "character", "charset", "collate", "binary") && g.typeAttribute(&encoding) {
-				d.replace(first, g.next-1, "")
-				d.encodings[position] = encoding
-			} else {
-				g.next = max(g.next, d.closing(g.next)) + 1
-			}
-		}
-	}
-	return nil
-}
-
-// takeEncoding reads all that a variable's type says of its character set and its collation.
-func (g *grammar) takeEncoding(t *sqlparser.ColumnType) (err error) {
-	defer sqlerr.Catch(&err)
-	for g.peek().Is("char", "character", "charset", "collate", "binary", "ascii", "unicode", "byte") && g.typeAttribute(t) {
-	}
-	return nil
-}
-
-// restoreParameters gives back what respellParameters hid.
-func (r *restorer) restoreParameters(spec *sqlparser.ProcedureSpec) {
-	for i := range spec.Params {
-		if encoding, ok := r.encodings[i]; ok {
-			t := &spec.Params[i].Type
-			t.Charset, t.Collate, t.BinaryCollate = encoding.Charset, encoding.Collate, encoding.BinaryCollate
-		}
-	}
-}
-
-func (e Extent) has(t Token) bool { return e.Start <= t.Start && t.Start < e.End }
-
-// endOfStatement returns the last token of a statement that may be compound.
-func (d *draft) endOfStatement(i int) int {
-	for depth, sawCase := 0, false; i < len(d.tokens); i++ {
-		t, before := d.tokens[i], d.at(i-1)
-		sawCase = sawCase && !t.Is(";") || t.Is("case") // or else END may be a column
-		switch {
-		case t.Is(";") && depth <= 0:
-			return i - 1
-		case t.nested || before.Is("end"):
-		case t.Is("end") && (d.at(i+1).Is(";", "if", "case", "loop", "while", "repeat") || before.Is(";", "begin") || sawCase):
-			depth--
-		case t.Is("begin") && !d.at(i+1).Is(";"), t.Is("case", "loop", "while"), t.Is("if", "repeat") && d.opensBlock(i):
-			depth++
-		}
-	}
-	return len(d.tokens) - 1
-}
-
-// opensBlock tells the statements IF and REPEAT from the functions, and from IF EXISTS in a definition.
-func (d *draft) opensBlock(i int) bool {
-	for j, last := i+2, d.closing(i+1); j < last; j = max(j, d.closing(j)) + 1 {
-		if d.tokens[j].Is(",") && !d.startsQuery(i+1) {
-			return false
-		}
-	}
-	return !(d.at(i+1).Is("exists") && !d.at(i+2).Is("(") || d.at(i+2).Is("exists") && !d.at(i+3).Is("("))
-}
-
-// respellNested parses each definition and SHOW in a routine as a statement of its own, and shows a CALL in
-// its place. It does the same for a statement that begins or ends a transaction with options, which the parser drops.
-func (d *draft) respellNested(first, last int) error {
-	handlerBody := -1
-	for i := first; i <= last; i++ {
-		if d.at(i).Is("handler") && d.at(i+1).Is("for") {
-			handlerBody = d.afterConditions(i + 2)
-		}
-		shows := (i == first || d.at(i-1).Is(";", "begin", "then", "else", "do", "loop", "repeat") || i == handlerBody) && (&grammar{draft: d, next: i}).isShow()
-		bounds := (&grammar{draft: d, next: i}).isBoundaryWithOptions()
-		defines := d.at(i).Is("create", "alter", "drop", "rename") && !d.at(i-1).Is("grant", "revoke", ",") && !d.at(i+1).Is("prepare")
-		if !shows && !defines && !bounds {
-			continue
-		}
-		end := i
-		for end < last && !d.at(end+1).Is(";") {
-			end++
-		}
-		if object := (&draft{tokens: d.tokens[i : end+1]}).header().Object; object == TriggerObject || object == ProcedureObject {
-			return sqlerr.Code{Number: 1303, State: "2F003"}.New("Can't create a %s from within another stored routine", strings.ToUpper(string(object)))
-		}
-		inner, err := parseOne(d.text[d.at(i).Start:d.at(end).End()], originOf(d.options))
-		if err != nil {
-			return err
-		}
-		if inner.Kind == Define || shows || bounds {
-			clear(d.shown[i : end+1])
-			d.replace(i, end, fmt.Sprintf("call %s(%d)", backquote(nestedStandIn), len(d.nested)))
-			d.nested = append(d.nested, inner)
-		}
-		i = end
-	}
-	return nil
-}
-
-// afterConditions returns the token that follows the list of a handler's conditions, which begins at i.
-func (d *draft) afterConditions(i int) int {
-	for ; ; i += 2 {
-		if d.at(i).Is("sqlstate") && d.at(i+1).Is("value") {
-			i += 2
-		} else if d.at(i).Is("sqlstate", "not") {
-			i++
-		}
-		if !d.at(i + 1).Is(",") {
-			return i + 1
-		}
-	}
-}
-
-// restoreNested returns the definition that a CALL stands for, or else the CALL.
-func (r *restorer) restoreNested(call *sqlparser.Call) sqlparser.Statement {
-	if call.ProcName.Name.EqualString(nestedStandIn) && len(call.Params) == 1 {
-		if n, err := strconv.Atoi(sqlparser.String(call.Params[0])); err == nil && n >= 0 && n < len(r.nested) {
-			return &Nested{Inner: r.nested[n]}
-		}
-	}
-	return call
 }
 
 // Edits say what is to stand in place of some parts of a statement's text. The parts do not overlap.
@@ -318,8 +91,8 @@ func (edits Edits) Apply(text string) string {
 	return out.String() + text[done:]
 }
 
-// Normalize returns the edits after which the library's own grammar takes the frame of a CREATE
-// VIEW, TRIGGER or PROCEDURE, and the statement makes the same thing wherever it is run.
+// Normalize returns the edits after which a CREATE VIEW, TRIGGER or PROCEDURE has the plain form in
+// which it is stored, and makes the same thing wherever it is run.
 func (s *Statement) Normalize() Edits {
 	h, edits := s.Header(), Edits{}
 	edits[h.IfNotExists] = ""
@@ -341,38 +114,15 @@ func (s *Statement) Normalize() Edits {
 // DeclaringCollation returns the text of a CREATE TRIGGER or PROCEDURE in which every
 // parameter and variable that would take the database's collation names the given one.
 func (s *Statement) DeclaringCollation(collation sql.CollationID) string {
-	g, h, edits := &grammar{draft: &draft{tokens: s.Tokens}}, s.Header(), Edits{}
-	clause := func(c sql.CollationID) string {
-		return "CHARACTER SET " + c.CharacterSet().Name() + " COLLATE " + c.Name()
-	}
-	endsType := func(t Token) bool { return t.Is(",", ")", ";", "default") }
-	editType := func() {
-		if g.takeOne("char varying", "character varying", "long varchar", "char", "character", "varchar",
-			"tinytext", "text", "mediumtext", "longtext", "long", "enum", "set") == "" {
-			return
+	edits := Edits{}
+	for _, place := range s.Header().uncollated {
+		c, before, after := collation, " ", ""
+		if place.Start < place.End {
+			c, before = collation.CharacterSet().BinaryCollation(), ""
+		} else if place.End < len(s.Text) && isWordByte(s.Text[place.End]) {
+			after = " "
 		}
-		g.next = max(g.next, g.closing(g.next)+1)
-		if t, end := g.peek(), g.at(g.next-1).End(); endsType(t) {
-			edits[Extent{end, end}] = " " + clause(collation)
-			if t.Kind == Word && t.Start == end {
-				edits[Extent{end, end}] += " "
-			}
-		} else if t.Is("binary") && endsType(g.at(g.next+1)) {
-			edits[Extent{t.Start, t.End()}] = clause(collation.CharacterSet().BinaryCollation())
-		}
-	}
-	for i, t := range s.Tokens {
-		g.next = i + 1
-		if t.End() == h.parameters.Start || h.parameters.has(t) && t.Is(",") {
-			g.takeOne("in", "out", "inout")
-			g.next++
-			editType()
-		} else if i >= h.body && t.Is("declare") && !g.at(i-1).Is(".") {
-			for g.next++; g.take(","); {
-				g.next++
-			}
-			editType()
-		}
+		edits[place] = before + "CHARACTER SET " + c.CharacterSet().Name() + " COLLATE " + c.Name() + after
 	}
 	return edits.Apply(s.Text)
 }
@@ -382,7 +132,7 @@ func (s *Statement) DeclaringCollation(collation sql.CollationID) string {
 func (s *Statement) Unqualified(database string) (string, error) {
 	const marker = "varve_marker_"
 	markers, positions, edits := Edits{}, map[string]int{}, Edits{}
-	d := &draft{tokens: s.Tokens}
+	d := &grammar{tokens: s.Tokens}
 	hidden := cteNames(s.AST)
 	for i, t := range s.Tokens {
 		if t.Kind <= Name && system.SameName(t.Value(), database) && d.at(i+1).Is(".") && !d.at(i-1).Is(".") && !hidden[strings.ToLower(d.at(i+2).Value())] {
@@ -462,7 +212,7 @@ func inspect(v reflect.Value, visit func(any)) {
 // PRECEDES, as MySQL does, since the trigger that they name may be dropped.
 func TriggerOn(table, text string, options sqlparser.ParserOptions) string {
 	tokens, _ := tokenize(newLexer(text, options), nil)
-	g, edits := &grammar{draft: &draft{tokens: tokens}}, Edits{}
+	g, edits := &grammar{tokens: tokens}, Edits{}
 	g.skipToTriggerTable()
 	first := g.next
 	last := g.peek()
@@ -486,7 +236,7 @@ func TriggerTable(text string, options sqlparser.ParserOptions) string {
 	for t, ok := l.next(); ok; t, ok = l.next() { // as far as it can be read
 		tokens = append(tokens, t)
 	}
-	g := &grammar{draft: &draft{tokens: tokens}}
+	g := &grammar{tokens: tokens}
 	g.skipToTriggerTable()
 	if g.at(g.next + 1).Is(".") {
 		g.next += 2

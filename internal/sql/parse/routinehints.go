@@ -2,10 +2,7 @@ package parse
 
 import (
 	"fmt"
-	"reflect"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -29,57 +26,19 @@ func WithoutHints(ast sqlparser.Statement) sqlparser.Statement {
 	return ast
 }
 
-// hintStandIn begins a comment that has the number of a verb's token. The parser keeps it in the verb's node.
-const hintStandIn = "/*hint "
-
-// markHints shows that comment after each verb of a routine's body that has hints.
-func (d *draft) markHints(first, last int) {
-	for i := first; i <= last; i++ {
-		if hintAfter(d.text, d.tokens, i) != nil {
-			d.shown[i].after = " " + hintStandIn + strconv.Itoa(i) + "*/" + d.shown[i].after
+// hinted gives a statement that has just been parsed, from the token first on, the hints of all its verbs.
+func (g *grammar) hinted(ast sqlparser.Statement, first int) sqlparser.Statement {
+	switch ast.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Explain:
+		var hints Hints
+		for i := first; i < g.next; i++ {
+			hints.add(hintAfter(g.text, g.tokens, i), false)
+		}
+		if len(hints.Variables) > 0 {
+			return &Hinted{Inner: ast, Variables: hints.Variables}
 		}
 	}
-}
-
-// noteHint takes that comment out of a node's.
-func (r *restorer) noteHint(comments *sqlparser.Comments) {
-	if len(*comments) == 0 {
-		return
-	}
-	if number, ok := strings.CutPrefix(string((*comments)[0]), hintStandIn); ok {
-		verb, _ := strconv.Atoi(strings.TrimSuffix(number, "*/"))
-		r.hintedVerbs, *comments = append(r.hintedVerbs, verb), (*comments)[1:]
-	}
-}
-
-// attachHints is given each part of the tree once that has been walked, and how many verbs had been noted before it.
-// A statement takes those within it.
-func (r *restorer) attachHints(part reflect.Value, before int) {
-	if explain, ok := part.Interface().(*sqlparser.Explain); ok {
-		if hinted, ok := explain.Statement.(*Hinted); ok { // the statement that runs is the EXPLAIN
-			explain.Statement, hinted.Inner = hinted.Inner, explain
-			part.Set(reflect.ValueOf(hinted))
-		}
-	}
-	if len(r.hintedVerbs) == before || part.Type() != reflect.TypeFor[sqlparser.Statement]() {
-		return
-	}
-	var hints Hints
-	for _, verb := range slices.Sorted(slices.Values(r.hintedVerbs[before:])) {
-		hints.add(hintAfter(r.text, r.tokens, verb), false)
-	}
-	r.hintedVerbs = r.hintedVerbs[:before]
-	if len(hints.Variables) == 0 {
-		return
-	}
-	switch ast := part.Interface().(type) {
-	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
-		part.Set(reflect.ValueOf(&Hinted{Inner: ast.(sqlparser.Statement), Variables: hints.Variables}))
-	case *sqlparser.Declare:
-		if ast.Cursor != nil {
-			ast.Cursor.SelectStmt = &Hinted{Inner: ast.Cursor.SelectStmt, Variables: hints.Variables}
-		}
-	}
+	return ast
 }
 
 // These match every name and value that SET_VAR can set, and nothing that could end a string, a comment or a statement.

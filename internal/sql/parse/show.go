@@ -73,18 +73,20 @@ var subjects = []struct{ spellings, grammar string }{
 	{"replicas|slave hosts", ""},
 }
 
-// Maintain is the AST of ANALYZE TABLE and OPTIMIZE TABLE.
+// Maintain is the AST of ANALYZE TABLE, OPTIMIZE TABLE and CHECKSUM TABLE.
 type Maintain struct {
 	sqlparser.Commit // as in Show
 	Operation        string
 	Tables           []ObjectName
+	Quick            bool // of a checksum
 }
 
 func (g *grammar) maintain() *Maintain {
-	m := &Maintain{Operation: g.expect("analyze", "optimize")}
+	m := &Maintain{Operation: g.expect("analyze", "optimize", "checksum")}
 	g.takeOne("no_write_to_binlog", "local")
 	g.expect("table", "tables")
 	g.list(func() { m.Tables = append(m.Tables, g.objectName()) })
+	m.Quick = m.Operation == "checksum" && g.takeOne("quick", "extended") == "quick"
 	if g.takeOne("update histogram", "drop histogram") != "" {
 		g.refuse("Histograms are not supported: estimates come from the indexes, and are always current")
 	}
@@ -109,18 +111,28 @@ func (g *grammar) isShow() bool {
 }
 
 func (g *grammar) show() *Show {
-	show := &Show{}
+	show := &Show{Query: &sqlparser.Select{
+		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}},
+		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: tableNamed("information_schema", ShownTable)}},
+		Lock:        &sqlparser.Lock{},
+	}}
 	if !g.take("show") {
 		g.next++
 		g.shownObject(show)
 		show.Subject = "columns"
-		query := g.asOf()
+		g.shownAsOf(show)
 		if g.peek().Kind <= String {
 			show.Pattern = g.token(Word, Name, String)
-			query += " where " + backquote(LikedColumn) + " like " + quoteString(show.Pattern)
+			like := &sqlparser.ComparisonExpr{Left: sqlparser.NewColName(LikedColumn), Operator: sqlparser.LikeStr, Right: g.constant(sqlparser.StrVal, show.Pattern)}
+			show.Query.Where = sqlparser.NewWhere(sqlparser.WhereStr, like)
 		}
-		return g.withQuery(show, query)
+		return show
 	}
+	return g.showSubject(show)
+}
+
+// showSubject parses what follows SHOW.
+func (g *grammar) showSubject(show *Show) *Show {
 	extended := g.take("extended")
 	show.Full, show.Count = g.take("full"), g.take("count ( * )")
 	scope := g.takeOne("global", "session", "local")
@@ -144,7 +156,8 @@ func (g *grammar) show() *Show {
 	if allows("from") && g.takeOne("from", "in") != "" {
 		show.Database = g.name()
 	}
-	return g.withQuery(show, g.showClauses(show, allows))
+	g.showClauses(show, allows)
+	return show
 }
 
 // subject reads what is to be shown, and returns its grammar.
@@ -169,8 +182,8 @@ func (g *grammar) shownObject(show *Show) {
 
 func (g *grammar) accountName() sqlparser.AccountName {
 	account := sqlparser.AccountName{Name: g.token(Word, Name, String), Host: "%"}
-	if g.peek().Kind == AtName {
-		account.Host = strings.Trim(g.token(AtName)[1:], "'\"`")
+	if host, ok := g.host(); ok {
+		account.Host = host
 	}
 	return account
 }
@@ -185,50 +198,26 @@ func (g *grammar) grantee(show *Show) {
 	}
 }
 
-// showClauses returns the rest of the statement, as the end of a query.
-func (g *grammar) showClauses(show *Show, allows func(string) bool) (query string) {
+// showClauses parses the rest of the statement, as the end of its query.
+func (g *grammar) showClauses(show *Show, allows func(string) bool) {
 	if allows("as-of") {
-		query = g.asOf()
+		g.shownAsOf(show)
 	}
-	switch {
+	switch query := show.Query; {
 	case allows("like") && g.take("like"):
-		if g.peek().Kind == String && g.next == len(g.tokens)-1 {
+		if g.peek().Kind == String && g.endsAt(g.next+1) {
 			show.Pattern = g.peek().Value()
 		}
-		return query + " where " + backquote(LikedColumn) + " like " + g.textUpTo(len(g.tokens))
-	case allows("where") && g.peek().Is("where"), allows("limit") && g.peek().Is("limit"):
-		return query + " " + g.textUpTo(len(g.tokens))
+		query.Where = sqlparser.NewWhere(sqlparser.WhereStr, g.like(sqlparser.NewColName(LikedColumn), sqlparser.LikeStr))
+		query.OrderBy, query.Limit = g.orderBy(), g.limit()
+	case allows("where") && g.sees("where"), allows("limit") && g.sees("limit"):
+		query.Where, query.OrderBy, query.Limit = g.condition(sqlparser.WhereStr), g.orderBy(), g.limit()
 	}
-	return query
+	g.require(g.statement.Kind == Read) // no subquery locks
 }
 
-func (g *grammar) asOf() string {
-	if !g.take("as of") {
-		return ""
+func (g *grammar) shownAsOf(show *Show) {
+	if time := g.asOf(); time != nil {
+		show.Query.From[0].(*sqlparser.AliasedTableExpr).AsOf = &sqlparser.AsOf{Time: time}
 	}
-	end := g.next
-	for end < len(g.tokens) && !g.at(end).Is("like", "where") {
-		end = max(end, g.closing(end)) + 1
-	}
-	return " as of " + g.textUpTo(end)
-}
-
-func (g *grammar) withQuery(show *Show, clauses string) *Show {
-	if g.next < len(g.tokens) {
-		g.fail()
-	}
-	inner, err := parseOne("select * from information_schema."+backquote(ShownTable)+clauses, g.statement.origin)
-	if err != nil {
-		sqlerr.Abort(err)
-	}
-	query, _ := inner.AST.(*sqlparser.Select)
-	if query == nil || len(query.From) != 1 || query.Into != nil || inner.Kind != Read {
-		g.fail()
-	}
-	show.Query, g.statement.Params, g.statement.Spatial = query, inner.Params, inner.Spatial
-	return show
-}
-
-func quoteString(text string) string {
-	return "'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(text) + "'"
 }

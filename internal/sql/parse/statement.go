@@ -2,8 +2,8 @@
 // before it runs a statement: whether it writes, and whether it commits.
 //
 // A text is split into tokens once (lex.go). From those come the template under which it is
-// cached (template.go), and the draft that the library's parser is shown (draft.go), where
-// all of that parser's faults are repaired. A template has placeholders for its constants
+// cached (template.go), and its syntax tree, which is built by recursive descent (descent.go) from the
+// nodes of Vitess's sqlparser and a few more. A template has placeholders for its constants
 // (auto-parameterisation), so statements that differ only in those are parsed and planned once.
 //
 // Invariants:
@@ -12,8 +12,6 @@
 package parse
 
 import (
-	"cmp"
-	"reflect"
 	"strings"
 	"sync/atomic"
 
@@ -54,6 +52,8 @@ type Statement struct {
 	// These are kept for a statement that defines something, as its tree leaves much out.
 	Tokens []Token
 	Stars  map[*sqlparser.StarExpr]Extent
+	User   UserChanges
+	header *Header
 
 	traits  Traits
 	clauses *atomic.Uint32 // the traits of its clauses, once they are asked for; shared with its copies, or nil
@@ -82,10 +82,6 @@ func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest str
 func parse(text string, from origin) (s *Statement, rest string, err error) {
 	wholeBytes := len(text)
 	text = strings.TrimLeft(text, separators)
-	if s, rest := parseBoundary(text); s != nil {
-		s.Text = detach(s.Text, wholeBytes)
-		return s, rest, nil
-	}
 	l := newLexer(text, from.options())
 	tokens, err := tokenize(l, nil)
 	if err == nil {
@@ -100,35 +96,42 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 		s, rest, err = parse(strings.Clone(text[:own]), from) // so that the tree too refers only to the copy
 		return s, strings.TrimLeft(text[own-len(rest):], separators), err
 	}
-	s = &Statement{Hints: hintsOf(text, tokens), origin: from, shape: new(atomic.Pointer[string]), clauses: new(atomic.Uint32)}
-	if alter, ok := alterReadOnlyFrom(tokens); ok {
-		s.AST = alter
-	} else if err = s.parseDefinition(text, tokens); err == nil && s.AST == nil && len(tokens) > 0 {
-		d, taken := newDraft(text, tokens, from.options()), 0
-		if s.AST, taken, err = d.parse(); err != nil {
-			return nil, "", err
-		}
-		if taken < len(tokens) {
-			end = tokens[taken].Start
-		}
-		d.tokens, d.shown = d.tokens[:taken], d.shown[:taken]
-		plain := text[:end]
-		if l.wrapped && definesRoutine(s.AST) {
-			plain = withoutWrappers(plain, from.options())
-		}
-		if plain != text[:end] {
-			s, _, err = parse(plain, from)
-		} else {
-			err = s.complete(d)
-		}
-	}
-	if err != nil {
+	g := &grammar{text: text, tokens: tokens}
+	if s, err = g.firstStatement(from); err != nil {
 		return nil, "", err
 	}
-	if s.Text == "" {
-		s.Text = strings.TrimRight(text[:end], separators)
+	if g.next < len(tokens) {
+		end = tokens[g.next].Start
 	}
-	return s.classified(), strings.TrimLeft(text[end:], separators), nil
+	s.Text = strings.TrimRight(text[:end], separators)
+	if l.wrapped && definesRoutine(s.AST) {
+		if plain := withoutWrappers(text[:end], from.options()); plain != text[:end] {
+			s, _, err = parse(plain, from)
+		}
+	}
+	return s, strings.TrimLeft(text[end:], separators), err
+}
+
+// firstStatement parses up to a semicolon or the last token. It leaves the Text to its caller.
+func (g *grammar) firstStatement(from origin) (_ *Statement, err error) {
+	defer sqlerr.Catch(&err)
+	s := &Statement{origin: from, shape: new(atomic.Pointer[string]), clauses: new(atomic.Uint32)}
+	g.statement = s
+	if len(g.tokens) > 0 {
+		s.AST = g.clientStatement()
+	}
+	g.require(g.atEnd())
+	g.refuseUnbuilt(s.AST)
+	g.tokens = g.tokens[:g.next]
+	g.checkOperandDepth()
+	s.tokens, s.Hints = len(g.tokens), hintsOf(g.text, g.tokens)
+	if from&prepared != 0 {
+		s.Params = g.placeholders
+	}
+	if kind := kindOf(s.AST); kind == Define || kind == Account {
+		s.Tokens = g.tokens
+	}
+	return s.classified(), nil
 }
 
 // isSliver reports whether keeping a part of a text would keep far more memory than the part's length accounts for.
@@ -140,30 +143,6 @@ func detach(part string, wholeBytes int) string {
 		return strings.Clone(part)
 	}
 	return part
-}
-
-// complete finishes a statement that has its AST from the parser.
-func (s *Statement) complete(d *draft) error {
-	if kind := kindOf(s.AST); kind == Define || kind == Account {
-		s.Tokens, s.Stars = d.tokens, map[*sqlparser.StarExpr]Extent{}
-	}
-	r := restorer{draft: d, statement: s}
-	r.walk(reflect.ValueOf(&s.AST).Elem(), 0)
-	if r.locks {
-		s.Kind = Write
-	}
-	for _, t := range d.tokens {
-		s.tokens++
-		if t.Is("?") && s.origin&prepared != 0 {
-			s.Params++
-		}
-	}
-	s.AST = withOptions(s.AST, d.tokens)
-	set, err := setReadOnlyFrom(s.AST)
-	if set != nil {
-		s.AST = set
-	}
-	return cmp.Or(r.err, err)
 }
 
 // definesRoutine reports whether a statement's text is to be stored.
@@ -222,7 +201,7 @@ func FromAST(ast sqlparser.Statement) *Statement {
 	} else if hinted, ok := ast.(*Hinted); ok {
 		return (&Statement{AST: hinted.Inner, Hints: Hints{Variables: hinted.Variables}}).classified()
 	}
-	return (&Statement{AST: withOptions(ast, nil)}).classified()
+	return (&Statement{AST: withOptions(ast)}).classified()
 }
 
 func kindOf(ast sqlparser.Statement) Kind {

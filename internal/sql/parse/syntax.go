@@ -2,8 +2,8 @@ package parse
 
 import "github.com/dolthub/vitess/go/vt/sqlparser"
 
-// These nodes stand in a syntax tree for what the library's parser has no node for. Each
-// embeds one of the parser's, which makes it a sqlparser.Expr and lets sqlparser.Walk into it.
+// These nodes stand in a syntax tree for what sqlparser has no node for. Each
+// embeds one of sqlparser's, which makes it a sqlparser.Expr and lets sqlparser.Walk into it.
 
 // Quantified is ANY (subquery) or ALL (subquery), as the right side of a ComparisonExpr.
 type Quantified struct {
@@ -24,8 +24,15 @@ type Assign struct {
 // embeds, it is an error if the string is no such value.
 type TypedLiteral struct{ *sqlparser.ConvertExpr }
 
-// DefaultOf is DEFAULT(column), where the parser does not make a sqlparser.Default of it.
+// DefaultOf is DEFAULT(column), as an operand, or with a qualified name. Any other is a sqlparser.Default.
 type DefaultOf struct{ *sqlparser.ColName }
+
+const (
+	// MemberOf is the Name of the FuncExpr for value MEMBER OF (array), which has those two arguments.
+	MemberOf = "member of"
+	// CastArray is the Name of the ConvertExpr for CAST(value AS type ARRAY).
+	CastArray = "cast array"
+)
 
 // ignoreComment stands for the IGNORE of a DELETE.
 const ignoreComment = "/*ignore*/"

@@ -161,6 +161,6 @@ func TestAViewThatJoinsWithPipesIsShownWithConcat(t *testing.T) {
 		f.expect("select * from v", rows)
 		f.expect(columns, names)
 	}
-	define("select a||b q, '" + strings.Repeat("x", 1<<20) + "'" + strings.Repeat("||b", 9) + " r from t")
+	define("select a||b q, a" + strings.Repeat("||b", 1001) + " r from t")
 	f.expect("show create view v", "error 1235")
 }

@@ -2,14 +2,22 @@ package parse
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// Each statement on the left is one that the library's parser refuses or misreads.
-func TestWhatTheParserLacks(t *testing.T) {
+func TestSpellingsOfTheSameTree(t *testing.T) {
 	for text, want := range map[string]string{
+		"select 1 from a join b join c on x on y":              "select 1 from a join (b join c on x) on y",
+		"delete from t where a = b like c":                     "delete from t where a = (b like c)",
+		"delete from t where a + 1 member of (j) = 0":          "delete from t where `member of`(a + 1, j) = 0",
+		"delete from t where match a, t.b against ('x')":       "delete from t where match (a, t.b) against ('x')",
+		"set session sql_buffer_result = 1":                    "set @@session.sql_buffer_result = 1",
 		"update t set a = a--1":                                "update t set a = a - -1",
 		`delete from t where a like 'x\%' or a = "\_\n"`:       `delete from t where a like 'x\\%' or a = '\\_\n'`,
 		"delete from t where a = n'x' and b is not unknown":    "delete from t where a = 'x' and b is not null",
@@ -33,7 +41,7 @@ func TestWhatTheParserLacks(t *testing.T) {
 	}
 }
 
-func TestStandInsBecomeNodes(t *testing.T) {
+func TestNodesOfOurOwnArePrinted(t *testing.T) {
 	for text, want := range map[string]string{
 		"a > all (select b from u) or a = some ((select b from u) union (select c from u))": "a > all (select b from u) or a = any ((select b from u) union (select c from u))",
 		"exists (select b from u) = 1":              "(exists (select b from u)) = 1",
@@ -76,12 +84,59 @@ func TestBodiesAreFoundInTheText(t *testing.T) {
 	}
 }
 
+// MySQL 8.4 says the same of each.
+func TestAnErrorIsNearTheFirstTokenThatCannotFit(t *testing.T) {
+	for text, want := range map[string]string{
+		"select a from from t":     "near 'from t' at line 1",
+		"select a\nfrom t order a": "near 'a' at line 2",
+		"select a not b":           "near 'b' at line 1",
+		"select (1 + 2":            "near '' at line 1",
+		"select 'a":                "near ''a' at line 1",
+		"insert into t values (1) on duplicate update a = 1":    "near 'update a = 1' at line 1",
+		"create table t (a int check (a >), b int)":             "near '), b int)' at line 1",
+		"create trigger g before insert on t for each row else": "near 'else' at line 1",
+	} {
+		if _, err := ParseOne(text, sqlparser.ParserOptions{}); !sqlerr.Syntax.Is(err) || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+// The parser of release 0.2.0 never returned from this.
+func TestATriggerWhoseBodyIsEndIsASyntaxError(t *testing.T) {
+	if _, err := ParseOne("create trigger g before insert on t for each row end", sqlparser.ParserOptions{}); !sqlerr.Syntax.Is(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// FuzzParse checks that no text makes the parser panic, and that the Text of a statement, which is
+// what is stored and what is sent to other nodes, parses by itself to the same tree.
 func FuzzParse(f *testing.F) {
-	f.Add("(select @a := b = c = d from t use key () for share) order by 1; create procedure p() begin select date 'x'; end")
-	f.Fuzz(func(t *testing.T, text string) {
-		NewCache(1<<20).Match(text, sqlparser.ParserOptions{})
-		if _, rest, err := Parse(text, sqlparser.ParserOptions{}); err == nil && rest != "" && len(rest) >= len(text) {
-			t.Errorf("%q: it took nothing", text)
+	for i, r := range readRecord(f) {
+		if i%4 == 0 {
+			f.Add(r.text, byte(r.from))
+		}
+	}
+	f.Fuzz(func(t *testing.T, text string, modes byte) {
+		from := origin(modes) & (ansiQuotes | pipesAsConcat | prepared)
+		NewCache(1<<20).Match(text, from.options())
+		s, rest, err := parse(text, from)
+		if err != nil {
+			return
+		} else if rest != "" && len(rest) >= len(text) {
+			t.Fatalf("%q: it took nothing", text)
+		}
+		if again, err := parseOne(s.Text, from); err != nil || spellTree(again.AST) != spellTree(s.AST) {
+			t.Fatalf("%q: its text %q parses otherwise: %v", text, s.Text, err)
+		}
+		if definesRoutine(s.AST) {
+			s.Parts()
+			s.WithoutPipes()
+			for _, edited := range []string{s.Normalize().Apply(s.Text), s.DeclaringCollation(sql.Collation_Default)} {
+				if _, err := parseOne(edited, from); err != nil {
+					t.Fatalf("%q became %q: %v", text, edited, err)
+				}
+			}
 		}
 	})
 }
