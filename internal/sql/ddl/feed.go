@@ -32,7 +32,21 @@ func (r *runner) nameDefiner(definer catalog.Account) {
 		next := r.st.Tokens[slices.IndexFunc(r.st.Tokens, func(t parse.Token) bool { return t.Is("sql", "view", "trigger", "procedure", "function") })]
 		place = parse.Extent{Start: next.Start, End: next.Start}
 	}
-	r.feedText = parse.Edits{place: "DEFINER=" + quoteName(definer.User) + "@" + quoteName(definer.Host) + " "}.Apply(r.st.Text)
+	edits := parse.Edits{place: "DEFINER=" + quoteName(definer.User) + "@" + quoteName(definer.Host) + " "}
+	if spec := r.st.AST.(*sqlparser.DDL).ProcedureSpec; spec != nil {
+		end := r.st.Header().Characteristics.End
+		edits[parse.Extent{Start: end, End: end}] = assuranceFor(parse.ObjectOf(spec), parse.CharacteristicsOf(spec.Characteristics))
+	}
+	r.feedText = edits.Apply(r.st.Text)
+}
+
+// assuranceFor returns the characteristic without which a MySQL replica that has a log of its own would stop at a
+// function, with error 1418. MySQL does not hold the function to it. It guards logs of statements, and the feed has rows.
+func assuranceFor(of parse.Object, c parse.Characteristics) string {
+	if of != parse.FunctionObject || c.Deterministic || c.Access == "NO SQL" || c.Access == "READS SQL DATA" {
+		return ""
+	}
+	return "\nREADS SQL DATA "
 }
 
 // refuseUnrepeatable refuses, before any work is done, the statements that the feed cannot carry.

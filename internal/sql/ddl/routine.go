@@ -147,6 +147,7 @@ func (r *runner) alterRoutine(ast *parse.AlterRoutine) {
 	if own, _ := r.host.Account(stored.Definer); now.AsDefiner() && !was.AsDefiner() && own != stored.Definer { // it would gain the definer's privileges
 		check(r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}))
 	}
+	r.feedText += assuranceFor(ast.Object, now)
 	altered := *stored
 	altered.Create = parse.Edits{st.Header().Characteristics: "\n" + checkText(now.Text())}.Apply(st.Text)
 	altered.Modified = r.ctx.QueryTime().UTC()

@@ -156,10 +156,10 @@ func (r *routine) allows(anyOf ...sql.PrivilegeType) bool {
 }
 
 // showsBody reports whether the account may read a procedure. Release 0.1.0 recorded no
-// definer, so whoever may replace one of its procedures stands in for that.
+// definer, so whoever may replace one of its procedures stands in for that. A reader of the feed must be able to dump them.
 func (r *routine) showsBody() bool {
 	return r.in.is(r.Definer) || r.in.privileges.Has(sql.PrivilegeType_Select) || r.in.privileges.Has(sql.PrivilegeType_Super) ||
-		r.Definer == catalog.Account{} && r.allows(sql.PrivilegeType_AlterRoutine)
+		r.in.privileges.Database(r.in.name).Has(sql.PrivilegeType_ReplicationSlave) || r.Definer == catalog.Account{} && r.allows(sql.PrivilegeType_AlterRoutine)
 }
 
 func listedDefiner(a catalog.Account) string {
