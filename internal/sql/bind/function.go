@@ -24,6 +24,7 @@ type Function struct {
 	*catalog.Routine
 	Spec    *sqlparser.ProcedureSpec
 	Effects Effects
+	Assigns []string   // the user variables that it may set, in lower case
 	Past    *plan.Past // nil unless it is from the past
 	// Runner returns the Run of an expr.Routine. It is given the definer of the view that has the call, or the zero Definer.
 	// It is nil in a catalog whose plans are never run.
@@ -86,6 +87,9 @@ func (b *binder) storedCall(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
 		fail(errFunctionArguments.New("Incorrect number of arguments for FUNCTION %s.%s; expected %d, got %d", name.Database, f.Name, len(parameters), len(ast.Exprs)))
 	}
 	b.needIn(s.namespace, plan.Privilege{Type: sql.PrivilegeType_Execute, Database: name.Database, Table: f.Name, OfFunction: true, Past: f.Past})
+	for _, variable := range f.Assigns {
+		b.build.MayAssign(variable)
+	}
 	routine := expr.Routine{
 		Name: "`" + name.Database + "`.`" + f.Name + "`", Varies: b.varies(s, f),
 		Type: must(DeclaredType(*result, f.OfVariables(catalog.DefaultCollation))),

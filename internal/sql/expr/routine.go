@@ -1,9 +1,20 @@
 package expr
 
-import "github.com/dolthub/go-mysql-server/sql"
+import (
+	"cmp"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
 
 // IsBuiltIn reports whether a scalar function has a name, which is in lower case.
 func (b *Builder) IsBuiltIn(name string) bool { return b.function(name) != nil }
+
+// MayAssign says that a stored function of the statement may set a user variable, whose name is in lower case.
+func (b *Builder) MayAssign(name string) {
+	use := b.useOf(name)
+	use.assigned = cmp.Or[sql.Type](use.assigned, types.Null)
+}
 
 // Routine is a stored function.
 type Routine struct {

@@ -69,7 +69,7 @@ func (c *resolver) findFunction(ctx *sql.Context, name bind.Name) (*bind.Functio
 		return nil, err
 	}
 	found.Spec = definition.ProcedureSpec
-	if found.Effects, err = pl.effectsOf(ctx, then, found.Spec.Body); err != nil {
+	if err := pl.findEffects(ctx, then, found); err != nil {
 		return nil, err
 	}
 	q, stored := c.query, StoredFunction{Routine: found.Routine, In: d, Caller: c.query, AsOf: name.AsOf, Writes: found.Effects&bind.Writes != 0}
@@ -94,10 +94,10 @@ func (f StoredFunction) runner(invoker plan.Definer) func(*expr.Arguments) (any,
 // effectFinder reads a function's body, and those of all the routines and views that it names. It need
 // not read triggers, which only a write sets off. What does not exist has no effect but an error.
 type effectFinder struct {
-	ctx     *sql.Context
-	effects bind.Effects
-	seen    map[mention]bool
-	unread  []mention
+	*bind.Function
+	ctx    *sql.Context
+	seen   map[mention]bool
+	unread []mention
 }
 
 type mention struct {
@@ -105,16 +105,16 @@ type mention struct {
 	name string
 }
 
-func (pl *Planner) effectsOf(ctx *sql.Context, d *storage.Database, body sqlparser.Statement) (bind.Effects, error) {
-	f := &effectFinder{ctx: ctx, seen: map[mention]bool{}}
-	for parse.Inspect(body, f.visit); len(f.unread) > 0; f.unread = f.unread[1:] {
+func (pl *Planner) findEffects(ctx *sql.Context, d *storage.Database, of *bind.Function) error {
+	f := &effectFinder{Function: of, ctx: ctx, seen: map[mention]bool{}}
+	for parse.Inspect(of.Spec.Body, f.visit); len(f.unread) > 0; f.unread = f.unread[1:] {
 		definition, err := pl.definitionOf(ctx, d, f.unread[0])
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return 0, err
+			return err
 		}
 		parse.Inspect(definition, f.visit)
 	}
-	return f.effects, nil
+	return nil
 }
 
 // definitionOf returns nil if there is no such view or routine.
@@ -141,32 +141,36 @@ func (f *effectFinder) follow(of parse.Object, name string) {
 
 func (f *effectFinder) addIf(condition bool, more bind.Effects) {
 	if condition {
-		f.effects |= more
+		f.Effects |= more
 	}
 }
 
 func (f *effectFinder) visit(node any) {
 	switch node := node.(type) {
 	case sqlparser.Insert, sqlparser.Update, sqlparser.Delete:
-		f.effects |= bind.Writes
+		f.Effects |= bind.Writes
 	case parse.Nested:
 		f.addIf(node.Inner.Is(parse.Writes), bind.Writes)
 	case sqlparser.Lock:
 		f.addIf(parse.ForUpdate(node), bind.Writes)
 	case sqlparser.AliasedTableExpr:
 		if table, ok := node.Expr.(sqlparser.TableName); ok && table.Name.String() != "dual" {
-			f.effects |= bind.ReadsRows
+			f.Effects |= bind.ReadsRows
 			f.follow(parse.ViewObject, table.Name.String())
 		}
 	case sqlparser.Call:
-		f.addIf(slices.ContainsFunc(node.Params, isSessionVariable), bind.ChangesSession) // for an OUT parameter
+		for _, argument := range node.Params {
+			if name, ok := argument.(*sqlparser.ColName); ok { // it may be for an OUT parameter
+				f.assigns(name.Name.String())
+			}
+		}
 		f.follow(parse.ProcedureObject, node.ProcName.Name.String())
 	case sqlparser.FuncExpr:
 		f.visitCall(&node)
 	case sqlparser.ColName:
-		f.addIf(isSessionVariable(&node), bind.ReadsSession)
+		f.addIf(strings.HasPrefix(node.Qualifier.Name.String()+node.Name.String(), "@"), bind.ReadsSession)
 	default:
-		f.addIf(setsSessionVariable(node), bind.ChangesSession)
+		f.visitAssignment(node)
 	}
 }
 
@@ -181,24 +185,30 @@ func (f *effectFinder) visitCall(call *sqlparser.FuncExpr) {
 	f.addIf(traits&expr.ActsAsSession != 0, bind.ChangesSession)
 }
 
-func isSessionVariable(e sqlparser.Expr) bool {
-	name, ok := e.(*sqlparser.ColName)
-	return ok && strings.HasPrefix(name.Qualifier.Name.String()+name.Name.String(), "@")
-}
-
-func setsSessionVariable(node any) bool {
+func (f *effectFinder) visitAssignment(node any) {
 	switch node := node.(type) {
 	case parse.Assign:
-		return true
+		f.assigns("@" + node.Name)
 	case parse.DiagnosticsItem:
-		return strings.HasPrefix(node.Variable, "@")
+		f.assigns(node.Variable)
 	case sqlparser.Into:
-		return slices.ContainsFunc(node.Variables, func(name sqlparser.ColIdent) bool { return strings.HasPrefix(name.String(), "@") })
+		for _, name := range node.Variables {
+			f.assigns(name.String())
+		}
 	case sqlparser.SetVarExpr:
 		_, _, isSystems := sql.SystemVariables.GetGlobal(node.Name.Name.Lowered())
-		return isSystems || node.Scope != sqlparser.SetScope_None
+		f.addIf(isSystems || node.Scope != sqlparser.SetScope_None, bind.ChangesSession)
+		if node.Scope == sqlparser.SetScope_User {
+			f.assigns("@" + node.Name.Name.String())
+		}
 	}
-	return false
+}
+
+// assigns passes over the routine's own variables.
+func (f *effectFinder) assigns(variable string) {
+	if name, isUsers := strings.CutPrefix(variable, "@"); isUsers {
+		f.Effects, f.Assigns = f.Effects|bind.ChangesSession, append(f.Assigns, strings.ToLower(strings.Trim(name, "`")))
+	}
 }
 
 // survey learns what its functions must know of a plan, before the optimiser has left anything out.

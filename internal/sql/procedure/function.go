@@ -42,7 +42,7 @@ func (f *Function) Run() (any, error) {
 		return nil, cause(err)
 	case f.result.Schema != nil: // from a procedure
 		return nil, ErrResultInFunction
-	case err == nil:
+	case !f.returned.assigned:
 		return nil, code(1321, "2F005").New("FUNCTION %s ended without RETURN", f.spec.ProcName.Name)
 	}
 	return f.returned.Value, nil
@@ -51,7 +51,8 @@ func (f *Function) Run() (any, error) {
 // End lets go of the values of a call.
 func (f *Function) End() {
 	f.parameters.forgetValues()
-	f.returned.Value, f.returned.bytes, f.result, f.repeats = nil, 0, Result{}, true
+	f.returned.Value, f.returned.bytes, f.returned.assigned = nil, 0, false
+	f.result, f.repeats = Result{}, true
 	f.memory.close()
 }
 
@@ -60,6 +61,7 @@ func (c *call) runReturn(s *scope, st *sqlparser.Return) error {
 		return errStrayReturn
 	}
 	c.host.ClearWarnings()
+	c.returned.assigned = true // with NULL, if it fails and a handler goes on
 	if err := c.assign(s, &st.Expr, c.returned); err != nil {
 		return err
 	}
