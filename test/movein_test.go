@@ -554,11 +554,11 @@ func TestMovingInListsEveryProblem(t *testing.T) {
 	m.inSession(`CREATE TABLE fine (id INT); CREATE TABLE searched (t TEXT, FULLTEXT (t) WITH PARSER ngram); CREATE TABLE regional (t TEXT CHARSET gbk); CREATE TABLE plain (id INT) ENGINE MyISAM;
 		CREATE FUNCTION unit() RETURNS INT DETERMINISTIC RETURN 1; CREATE VIEW ones AS SELECT unit(); CREATE EVENT daily ON SCHEDULE EVERY 1 DAY DO SET @a = 1;
 		CREATE USER mover, guarded IDENTIFIED BY 'p'; GRANT SELECT, SHOW VIEW, EVENT, RELOAD ON *.* TO mover`)
-	problems := []string{"table searched: .*ngram", "table regional: .*gbk", "table plain: it is MyISAM", "function unit", "view ones", "event daily",
+	problems := []string{"table searched: .*ngram", "table regional: .*gbk", "table plain: it is MyISAM", "event daily",
 		"binlog_format: it is 'MIXED'", "binlog_row_image", "privilege TRIGGER", "privilege REPLICATION SLAVE", "privilege REPLICATION CLIENT"}
 	for _, flag := range []string{"--dry-run", "--follow"} {
-		if out := m.start(flag, "--from", "mysql://mover@"+m.old.address+"/old_shop").expect(1, problems...); strings.Contains(out, "table fine") {
-			t.Errorf("%s has refused a table that is fine", flag)
+		if out := m.start(flag, "--from", "mysql://mover@"+m.old.address+"/old_shop").expect(1, problems...); regexp.MustCompile("table fine|function unit|view ones").MatchString(out) {
+			t.Errorf("%s has refused something that is fine", flag)
 		}
 		if left := rowsInOrder(t, clustertest.Connect(t, m.node, ""), "SHOW DATABASES"); len(left) != 2 {
 			t.Errorf("%s has left %v", flag, left)

@@ -194,7 +194,11 @@ func (g *grammar) characteristics() (all []sqlparser.Characteristic) {
 
 func (g *grammar) alterRoutine() sqlparser.Statement {
 	g.expect("alter")
-	return &AlterRoutine{Object: Object(g.expect("procedure", "function")), Name: g.objectName(), Characteristics: g.characteristics()}
+	alter := &AlterRoutine{Object: Object(g.expect("procedure", "function")), Name: g.objectName(), Characteristics: g.characteristics()}
+	if slices.ContainsFunc(alter.Characteristics, func(c sqlparser.Characteristic) bool { return strings.HasSuffix(string(c.Type), "deterministic") }) {
+		g.fail()
+	}
+	return alter
 }
 
 // event passes over a statement about an event, which is refused when it is run.

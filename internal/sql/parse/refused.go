@@ -42,20 +42,6 @@ func (g *grammar) refuseUnbuilt(ast sqlparser.Statement) {
 		if ast.Returning != nil {
 			g.refuse("DELETE ... RETURNING is not supported")
 		}
-	case *Do:
-		g.refuse("DO is not supported; use SELECT or SET")
-	case *GetDiagnostics:
-		g.refuse("GET DIAGNOSTICS is not supported; use SHOW WARNINGS")
-	case *AlterRoutine:
-		g.refuse("ALTER PROCEDURE is not supported; drop the procedure and make it again")
-	case *Drop:
-		if ast.Object == FunctionObject {
-			g.refuse("DROP FUNCTION is not supported")
-		}
-	case *sqlparser.DDL:
-		if ast.ProcedureSpec != nil && ObjectOf(ast.ProcedureSpec) == FunctionObject {
-			g.refuse("CREATE FUNCTION is not supported; use a procedure with an OUT parameter, or a view")
-		}
 	case *CreateTable:
 		if ast.Temporary {
 			g.refuse("Temporary tables are not supported; use WITH, or an ordinary table")

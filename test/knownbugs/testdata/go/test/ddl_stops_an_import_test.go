@@ -8,9 +8,9 @@ import (
 
 func TestKnownBugSomeDDLStopsAnImport(t *testing.T) {
 	old, node, stopped := startOldMariaDB(t), startLoneNode(t), 0
-	for i, ddl := range []string{"ALTER PROCEDURE p COMMENT 'c'", "ALTER TABLE t ADD CONSTRAINT IF NOT EXISTS c CHECK (n < 999)", "ALTER TABLE t ADD id INT AUTO_INCREMENT PRIMARY KEY"} {
+	for i, ddl := range []string{"ALTER TABLE t ADD CONSTRAINT IF NOT EXISTS c CHECK (n < 999)", "ALTER TABLE t ADD id INT AUTO_INCREMENT PRIMARY KEY"} {
 		m := newMoving(t, old, node, fmt.Sprint("shop", i))
-		m.inSession("CREATE TABLE t (n INT); INSERT INTO t SELECT n FROM " + numbers(2) + "; CREATE PROCEDURE p() SELECT 1")
+		m.inSession("CREATE TABLE t (n INT); INSERT INTO t SELECT n FROM " + numbers(2))
 		m.copyThenStop()
 		first, err := m.source.Begin() // whose row is the first in the table, and the second in the log
 		if err != nil {
@@ -31,7 +31,7 @@ func TestKnownBugSomeDDLStopsAnImport(t *testing.T) {
 		}
 	}
 	if stopped > 0 {
-		// Shows as: 3 imports cannot be cut over
+		// Shows as: 2 imports cannot be cut over
 		t.Errorf("%d imports cannot be cut over", stopped)
 	}
 }
