@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -20,7 +21,12 @@ import (
 
 const (
 	clusterSecretVariable = "VARVE_CLUSTER_SECRET"
-	etcdPasswordVariable  = "VARVE_ETCD_PASSWORD"
+	// Gain: the cluster's secret can be changed one node at a time.
+	// Off because whoever has this secret can act as any account too.
+	// Turn it on only while the secret is being changed.
+	// Journal: journal/running-it.md.
+	alsoSecretVariable   = "VARVE_CLUSTER_SECRET_ALSO"
+	etcdPasswordVariable = "VARVE_ETCD_PASSWORD"
 )
 
 var zoneName = regexp.MustCompile(`^[\w.-]{0,63}$`)
@@ -63,7 +69,7 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	// Off because whoever reaches the peer port can test guesses offline, and the secret lets them act as any account.
 	// Turn it on only for such a cluster, until its secret can be changed.
 	// Journal: none; see docs/security.md.
-	flags.BoolVar(&o.allowWeakSecret, "allow-weak-secret", false, "join a cluster whose secret is too short, until it can be stopped to change that")
+	flags.BoolVar(&o.allowWeakSecret, "allow-weak-secret", false, "join a cluster whose secret is too short, until that has been changed")
 	flags.StringVar(&o.Etcd.Prefix, "etcd-prefix", "/varve", "`prefix` of the cluster's keys; each store needs its own")
 	// Gain: with this flag and the next three, a node can use an etcd that wants a login or a client certificate, or
 	// whose own certificate is from a private authority. Not measured.
@@ -79,17 +85,17 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err error) {
 	cfg = o.ClusterConfig
 	cfg.Secret, cfg.Etcd.Password = os.Getenv(clusterSecretVariable), os.Getenv(etcdPasswordVariable)
+	cfg.AlsoSecret = os.Getenv(alsoSecretVariable)
 	if cfg.DNS.Domain, err = o.loadDomain(); err != nil {
 		return cfg, err
 	}
-	switch weakness := rpc.CheckSecret(cfg.Secret); {
+	switch weakness := cmp.Or(checkSecret(clusterSecretVariable, cfg.Secret), checkSecret(alsoSecretVariable, cfg.AlsoSecret)); {
 	case len(cfg.Etcd.Endpoints) == 0:
 		return cfg, nil
 	case cfg.Secret == "":
 		return cfg, usageError("--etcd needs " + clusterSecretVariable + ", the same long random text on every node")
 	case weakness != nil && !o.allowWeakSecret:
-		return cfg, usageError("%s is too weak: %v. Make one with: openssl rand -hex 24. To join a cluster that already has this one, give --allow-weak-secret",
-			clusterSecretVariable, weakness)
+		return cfg, weakness
 	case cfg.FailureTimeout <= 0:
 		return cfg, usageError("--patience must be positive")
 	case !zoneName.MatchString(cfg.Zone):
@@ -113,6 +119,14 @@ func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err err
 		cfg.Etcd.TLS.GetClientCertificate = pair.forClient
 	}
 	return cfg, nil
+}
+
+func checkSecret(variable, secret string) error {
+	if weakness := rpc.CheckSecret(secret); weakness != nil && secret != "" {
+		return usageError("%s is too weak: %v. Make one with: openssl rand -hex 24. To join a cluster that already has this one, give --allow-weak-secret",
+			variable, weakness)
+	}
+	return nil
 }
 
 func (o clusterOptions) loadDomain() (domain nameserver.Domain, err error) {

@@ -46,7 +46,9 @@ type Config struct {
 	Self     placement.Node
 	Listener net.Listener // for peers
 	Secret   string
-	Etcd     directory.Config
+	// AlsoSecret is accepted too: see rpc.Key.
+	AlsoSecret string
+	Etcd       directory.Config
 	// FailureTimeout is how long a peer, or the store, may say nothing before that counts against it.
 	FailureTimeout time.Duration
 	// ReportEvery is the unit of all of placement's times. It is a second, unless a test cannot wait for minutes.
@@ -123,7 +125,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		hints: map[base.DatabaseID]hint{}, tenures: map[base.DatabaseID]*tenure{},
 		jobs: map[any]bool{}, streaks: map[any]losingStreak{}, joined: make(chan struct{}),
 	}
-	key, err := rpc.NewKey(cfg.Secret)
+	key, err := rpc.NewKey(cfg.Secret, cfg.AlsoSecret)
 	if err != nil {
 		return nil, err
 	}

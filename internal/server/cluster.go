@@ -30,6 +30,8 @@ import (
 type ClusterConfig struct {
 	Etcd   directory.Config
 	Secret string
+	// AlsoSecret is accepted too: see rpc.Key.
+	AlsoSecret string
 	// PeerListen is where it listens for other nodes, and PeerAddress where they
 	// find it, if that is different. Name is by default that address too.
 	PeerListen, PeerAddress, Name string
@@ -83,7 +85,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID), self.StoreAddress)
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
 		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout, Effort: p.effort,
-		Renumbered: p.renumbered,
+		AlsoSecret: cfg.AlsoSecret, Renumbered: p.renumbered,
 	})
 	if err == nil {
 		p.node, p.host, p.system = p.cluster.Node, p.cluster, p.cluster.System

@@ -19,7 +19,7 @@ import (
 func (p *Process) startSuspension() {
 	cfg := suspension.Config{
 		Peers: p.cluster.Peers, Members: p.possibleWitnesses, CrashOn: p.cfg.Cluster.CrashOn, Logger: p.cfg.Logger,
-		Reporter: p.cfg.Cluster.CrashReporter, Secret: p.cfg.Cluster.Secret,
+		Reporter: p.cfg.Cluster.CrashReporter, Secret: p.cfg.Cluster.Secret, AlsoSecret: p.cfg.Cluster.AlsoSecret,
 		ShortOfMemory: shortageDetector(),
 		MemoryInUse: func() int64 {
 			used, _ := memoryInUse()

@@ -13,7 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-var key = sync.OnceValues(func() (*rpc.Key, error) { return rpc.NewKey("secret") })
+var key = sync.OnceValues(func() (*rpc.Key, error) { return rpc.NewKey("secret", "") })
 
 const work rpc.Method[struct{}, bool] = "work"
 

@@ -77,7 +77,7 @@ func TestErrorsKeepTheirClass(t *testing.T) {
 }
 
 func TestOnlyTheRightProcessWithTheRightSecretIsServed(t *testing.T) {
-	otherKey, _ := rpc.NewKey("guess")
+	otherKey, _ := rpc.NewKey("guess", "")
 	listener := rpctest.Listener(t)
 	member, stranger := rpctest.Listen(t), listen(t, listener, listener.Addr().String(), otherKey)
 	for _, n := range []*rpc.Network{member, stranger} {
@@ -94,6 +94,33 @@ func TestOnlyTheRightProcessWithTheRightSecretIsServed(t *testing.T) {
 	} {
 		if _, err := echo.Call(t.Context(), call.from, call.to, ""); !errors.Is(err, rpc.ErrNotSent) {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestNodesWorkTogetherOnlyIfEachAcceptsTheOthersSecret(t *testing.T) {
+	var steps []*rpc.Network
+	var keys []*rpc.Key
+	for _, secrets := range [][2]string{{"old", ""}, {"old", "new"}, {"new", "old"}, {"new", ""}} {
+		key, _ := rpc.NewKey(secrets[0], secrets[1])
+		keys = append(keys, key)
+		listener := rpctest.Listener(t)
+		steps = append(steps, listen(t, listener, listener.Addr().String(), key))
+		echo.Serve(steps[len(steps)-1], func(context.Context, rpc.ID, string) (string, error) { return "", nil })
+	}
+	for i, from := range steps {
+		for j, to := range steps {
+			var want error
+			if max(i-j, j-i) > 1 {
+				want = rpc.ErrWrongSecret
+			}
+			conn, err := rpc.DialFor(t.Context(), keys[i], from.Self(), to.Self(), "echo")
+			if !errors.Is(err, want) {
+				t.Errorf("a node at step %d called one at step %d: %v", i, j, err)
+			}
+			if err == nil {
+				conn.Close()
+			}
 		}
 	}
 }

@@ -37,9 +37,10 @@ const (
 
 // brief is what a reporter must know beforehand.
 type brief struct {
-	Node      rpc.ID
-	Secret    string
-	Witnesses []rpc.ID
+	Node       rpc.ID
+	Secret     string
+	AlsoSecret string
+	Witnesses  []rpc.ID
 }
 
 // keepReporter starts a reporter, and another whenever that one ends. It returns when the first has started, or has failed to.
@@ -93,7 +94,7 @@ func (m *Monitor) runReporter(started func()) error {
 	for told := []rpc.ID(nil); ; {
 		if witnesses := m.witnesses(); !slices.Equal(witnesses, told) {
 			told = witnesses
-			json.NewEncoder(briefs).Encode(brief{m.cfg.Peers.Self(), m.cfg.Secret, witnesses}) // this fails only if it has ended
+			json.NewEncoder(briefs).Encode(brief{m.cfg.Peers.Self(), m.cfg.Secret, m.cfg.AlsoSecret, witnesses}) // this fails only if it has ended
 		}
 		started()
 		select {
@@ -136,7 +137,7 @@ func Report() {
 				return
 			}
 			if latest.Swap(&b) == nil {
-				key, _ = rpc.NewKey(b.Secret) // as the node has
+				key, _ = rpc.NewKey(b.Secret, b.AlsoSecret) // as the node has
 				debug.FreeOSMemory()
 			}
 		}

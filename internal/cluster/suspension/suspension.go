@@ -74,8 +74,8 @@ type Config struct {
 	// Turn it on in every node of a cluster, as varve serve does.
 	// Journal: journal/bugs/a-crash-counted-only-after-a-restart.md.
 	Reporter []string
-	// Secret is the cluster's, with which the reporter reaches the witnesses.
-	Secret string
+	// Secret and AlsoSecret are the cluster's, with which the reporter reaches the witnesses.
+	Secret, AlsoSecret string
 	// CrashOn is for fault tests. If it is set, a statement that has it in its shape crashes the process, unless this is a release.
 	CrashOn string
 	Logger  *slog.Logger

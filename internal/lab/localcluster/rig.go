@@ -28,9 +28,9 @@ type Rig struct {
 	StoreURL string // for --store
 
 	binary, dir string
-	secret      string // of its cluster
 
 	mu      sync.Mutex
+	secrets [2]string // see UseSecrets
 	started []*Process
 	builds  map[string]string   // see UseBuild
 	logs    map[string]*os.File // see DivertLog
@@ -42,7 +42,7 @@ func Start(ctx context.Context, binary, dir string, storeFlags ...string) (r *Ri
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	r = &Rig{binary: binary, dir: dir, builds: map[string]string{}, logs: map[string]*os.File{}, secret: cmp.Or(os.Getenv("VARVE_CLUSTER_SECRET"), rand.Text())}
+	r = &Rig{binary: binary, dir: dir, builds: map[string]string{}, logs: map[string]*os.File{}, secrets: [2]string{cmp.Or(os.Getenv("VARVE_CLUSTER_SECRET"), rand.Text())}}
 	args := append([]string{"simstore", "--listen", "127.0.0.1:0", "--dir", r.Path("store")}, storeFlags...)
 	if r.Store, err = r.StartProcess(ctx, "store", storeReady, args...); err != nil {
 		return nil, err
@@ -62,6 +62,13 @@ func (r *Rig) UseBuild(name, binary string) {
 	r.builds[name] = binary
 }
 
+// UseSecrets gives later runs a cluster secret, and another that they also accept unless it is empty.
+func (r *Rig) UseSecrets(secret, also string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.secrets = [2]string{secret, also}
+}
+
 // DivertLog has later runs under a name write their standard error to a file, or with nil to their log.
 func (r *Rig) DivertLog(name string, to *os.File) {
 	r.mu.Lock()
@@ -73,11 +80,11 @@ func (r *Rig) DivertLog(name string, to *os.File) {
 // is how an outage picks its victim.
 func (r *Rig) Command(name string, args ...string) *exec.Cmd {
 	r.mu.Lock()
-	binary := cmp.Or(r.builds[name], r.binary)
+	binary, secrets := cmp.Or(r.builds[name], r.binary), r.secrets
 	r.mu.Unlock()
 	cmd := exec.Command(binary, args...)
 	cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+name, "AWS_SECRET_ACCESS_KEY=dev", "AWS_SESSION_TOKEN=", "AWS_PROFILE=",
-		"VARVE_CLUSTER_SECRET="+r.secret)
+		"VARVE_CLUSTER_SECRET="+secrets[0], "VARVE_CLUSTER_SECRET_ALSO="+secrets[1])
 	return cmd
 }
 

@@ -34,7 +34,7 @@ func ListenAs(t testing.TB, build version.Range) *rpc.Network {
 
 // Key returns the key of every Network from Listen.
 var Key = sync.OnceValue(func() *rpc.Key {
-	key, err := rpc.NewKey("secret")
+	key, err := rpc.NewKey("secret", "")
 	if err != nil {
 		panic(err)
 	}
