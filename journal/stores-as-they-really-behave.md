@@ -54,3 +54,27 @@ New connections take turns among the addresses. That alone is not enough, since 
 So a 5xx or a broken connection marks its address for 10 s, and closes the connection if some address is unmarked. Closing on every 503 would
 add a TLS handshake to each throttled request. When the whole store throttles, all addresses are soon marked, and connections are kept.
 A lone client still reuses one connection: 137 of 176 requests went to one address.
+
+## Redirects
+A PUT was not redirected, since Go's client could not send the SDK's body twice. Giving it the means would not have been enough: a signature covers the host.
+So the driver follows a 307 or 308 itself, just before the step that signs. It stops after three, and never goes from TLS to plain text.
+
+## A new bucket
+The simulated store limited each directory, so the log's 64 shards always helped. A real bucket limits ranges of names, starts as one, and splits a range only after minutes of load.
+The simulator can now do so. How soon and where it splits are our guesses, and so is the rule that the keys of a delete are charged at once, as a debt.
+
+These are runs of `scripts/bench --sale call --duration 20s` at `a999e8aa`, on 8 cores each of an idle machine of 32 cores, with `STORE="--partition-writes N --partition-reads N"` and no split.
+Every audit balanced, and no transaction was retried after a failure.
+
+| the bucket's writes and reads a second | commits/s | p50 ms | p99 ms |
+|---|---|---|---|
+| no limit, nine runs | 4,971-5,013 | 136-146 | 159-198 |
+| 3,500 and 5,500, as on S3 | 5,021, 4,981, 5,020 | 141, 137, 143 | 164, 156, 165 |
+| 1,000 and 5,000, as on GCS | 5,009, 4,984, 5,024 | 139, 138, 139 | 185, 157, 163 |
+| no limit, empty caches | 4,963, 4,967, 4,949 | 155, 138, 140 | 2,000, not kept, 883 |
+| 1,000 and 5,000, empty caches | 4,970, 4,940, 4,968 | 143, 142, 141 | 805, 896, 765 |
+| **150** and 5,000 | 3,689, 3,694, 3,423 | 143, 140, 139 | **8,049, 8,073, 11,272** |
+
+One database sends 115 PUTs a second, and cannot tell a new bucket from an old one. The last row is a database's share when too many busy ones start together.
+It is above 115, but each segment is also deleted. The median stays and the tail is seconds, which fits a batch of 1,000 deletes that uses up seven seconds of the limit; that was not traced.
+The client ranks the log above deletes, but counts a batch as one request. Pacing deletes by their names was not built, since it would be tuned to our own guess.
