@@ -174,11 +174,12 @@ func (g *grammar) spelling(words ...string) string {
 
 // separated parses items with commas between them.
 func separated[T any](g *grammar, item func() T) []T {
-	items := []T{item()}
+	var few [8]T
+	items := append(few[:0], item())
 	for g.take(",") {
 		items = append(items, item())
 	}
-	return items
+	return append([]T(nil), items...)
 }
 
 // enclosed is separated, in parentheses.

@@ -219,8 +219,14 @@ func (g *grammar) literal() *sqlparser.SQLVal {
 	return g.textLiteral()
 }
 
+// constant makes a short literal in one allocation.
 func (g *grammar) constant(kind sqlparser.ValType, text string) *sqlparser.SQLVal {
-	return &sqlparser.SQLVal{Type: kind, Val: []byte(text)}
+	c := new(struct {
+		sqlparser.SQLVal
+		short [16]byte
+	})
+	c.Type, c.Val = kind, append(c.short[:0:min(len(text), len(c.short))], text...)
+	return &c.SQLVal
 }
 
 func (g *grammar) wholeNumber() *sqlparser.SQLVal {

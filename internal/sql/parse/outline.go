@@ -1,7 +1,5 @@
 package parse
 
-import "slices"
-
 // clause is the part of a statement that a token is in, as far as keywords alone can tell.
 type clause uint8
 
@@ -53,6 +51,17 @@ func (t *Token) sign() byte {
 	return 0
 }
 
+// withRoom makes room for as many more tokens as the rest of the text seems to have. Growing by a quarter at a time, as
+// append does, was a third of the time of a long statement. The rest may be other statements, so it at most quadruples.
+func (l *lexer) withRoom(tokens []Token) []Token {
+	const usualBytes, atFirst = 4, 64
+	n, rest := len(tokens), len(l.text)-l.at
+	if n == 0 {
+		return make([]Token, 0, min(rest/usualBytes+2, atFirst))
+	}
+	return append(make([]Token, 0, n+n/8+4+min(rest*n/l.at, 3*n)), tokens...)
+}
+
 // tokenize returns the tokens of the first statement of a text, outlined. Those of a routine go on
 // to the end of the text, as it may have semicolons inside. It stops early at one that is too deep.
 func tokenize(l *lexer, tokens []Token) ([]Token, error) {
@@ -66,7 +75,9 @@ func tokenize(l *lexer, tokens []Token) ([]Token, error) {
 	var depth depthGauge
 	defines, compound, previous := false, false, new(Token)
 	for {
-		tokens = slices.Grow(tokens, 1)
+		if len(tokens) == cap(tokens) {
+			tokens = l.withRoom(tokens)
+		}
 		t := &append(tokens, Token{})[len(tokens)]
 		if !l.read(t) {
 			break
