@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -51,10 +52,10 @@ func (s *store) editAsEarlierBuild(change func(*mysql_db.Editor)) {
 
 func (s *store) run(statement string) {
 	s.t.Helper()
-	ast, err := sqlparser.Parse(statement)
+	st, err := parse.ParseOne(statement, sqlparser.ParserOptions{})
 	s.must(err)
 	e := &edit{tables: newEditor(s.stored), actor: Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}}}
-	s.must(e.apply(ast))
+	s.must(e.apply(st.AST))
 	before, after := e.tables.finish(1)
 	_, whole := inStoredForm(s.stored, before, after, false)
 	s.save(whole.Data)

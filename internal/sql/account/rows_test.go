@@ -22,6 +22,7 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -85,11 +86,11 @@ func (n *node) try(statement string) error {
 			return system.Change{Link: []system.Database{{Name: name, ID: base.NewDatabaseID()}}}, n.cache.CheckName(s, name)
 		})
 	}
-	ast, err := sqlparser.Parse(statement)
+	st, err := parse.ParseOne(statement, sqlparser.ParserOptions{})
 	if err != nil {
 		return err
 	}
-	return Execute(n.t.Context(), n.cache, ast, Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}})
+	return Execute(n.t.Context(), n.cache, st.AST, Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}})
 }
 
 func (n *node) run(script string) {

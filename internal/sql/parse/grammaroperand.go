@@ -146,9 +146,10 @@ func (g *grammar) unary(operator string) *sqlparser.UnaryExpr {
 
 // signed makes a sign part of a whole number, so that the least BIGINT is a literal.
 func signed(e *sqlparser.UnaryExpr) sqlparser.Expr {
+	const maxDigits = 100 // or each of many signs would copy a long text
 	number, ok := e.Expr.(*sqlparser.SQLVal)
 	switch {
-	case !ok || number.Type != sqlparser.IntVal:
+	case !ok || number.Type != sqlparser.IntVal || len(number.Val) > maxDigits:
 		return e
 	case e.Operator == "+":
 	case number.Val[0] == '-':

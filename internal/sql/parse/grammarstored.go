@@ -178,6 +178,18 @@ func (g *grammar) declaredType() sqlparser.ColumnType {
 	return t
 }
 
+// Type parses a text that is only a type, as a variable is declared with.
+func Type(text string) (t sqlparser.ColumnType, err error) {
+	defer sqlerr.Catch(&err)
+	text += " ;" // so that there is a token
+	g := &grammar{text: text, tokens: Lex(text), statement: &Statement{}}
+	t = g.declaredType()
+	for g.typeAttribute(&t) { // its SRID
+	}
+	g.expect(";")
+	return t, nil
+}
+
 func (g *grammar) characteristics() (all []sqlparser.Characteristic) {
 	for !g.atLabel() {
 		c := sqlparser.Characteristic{Type: sqlparser.CharacteristicValue(g.takeOne("comment", "language sql", "deterministic", "not deterministic",

@@ -186,6 +186,7 @@ func (g *grammar) partitioning() {
 		return
 	}
 	for !g.atEnd() && !g.startsQuery(g.next) && !g.peek().Is("as", "ignore", "replace") {
+		g.require(!g.sees("(") || g.closing(g.next) > 0)
 		g.next = max(g.next, g.closing(g.next)) + 1
 	}
 	g.add(&OptionClause{Name: "partition by"})

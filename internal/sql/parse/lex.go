@@ -86,8 +86,7 @@ func unescape(text string, quote byte) string {
 // mysqlVersion decides which comments of the form /*!50003 ... */ are read as SQL.
 const mysqlVersion = 80033
 
-// lexer splits text into tokens by MySQL's rules. The library's tokenizer has rules of its own,
-// by which a--1 is a, for one, so it is only ever shown what this lexer has made of the text.
+// lexer splits text into tokens by MySQL's rules.
 type lexer struct {
 	text       string
 	at         int

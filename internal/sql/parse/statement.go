@@ -213,7 +213,7 @@ func kindOf(ast sqlparser.Statement) Kind {
 			return Account
 		}
 		return Define
-	case Definition, *sqlparser.AlterTable, *sqlparser.DBDDL:
+	case Definition:
 		return Define
 	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.GrantProxy,

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlmode"
@@ -197,9 +196,8 @@ func (s *Set) fromText(t sql.Type, text any) (any, error) {
 
 // typeNamed guesses where no column could have the type, as with NULL's or a system variable's.
 func typeNamed(p portable) sql.Type {
-	ast, _ := sqlparser.Parse("create table t (c " + p.Type + ")")
-	if create, ok := ast.(*sqlparser.DDL); ok && create.TableSpec != nil && len(create.TableSpec.Columns) == 1 {
-		if t, err := types.ColumnTypeToType(&create.TableSpec.Columns[0].Type); err == nil {
+	if declared, err := parse.Type(p.Type); err == nil {
+		if t, err := types.ColumnTypeToType(&declared); err == nil {
 			return t
 		}
 	}
