@@ -169,19 +169,6 @@ func (d *Database) SetView(ctx *sql.Context, name string, v *catalog.View) error
 	return touch(ctx, tx, catalog.RoutineVersionKey)
 }
 
-// Procedure returns the stored procedure of a name, or nil. The caller must not change it.
-func (d *Database) Procedure(ctx *sql.Context, name string) (*catalog.Routine, error) {
-	return d.procedures.read(ctx, d, catalog.ProcedureKey(name))
-}
-
-// SetProcedure stores a procedure, or drops it if p is nil.
-func (d *Database) SetProcedure(ctx *sql.Context, name string, p *catalog.Routine) error {
-	if p == nil {
-		return d.write(ctx, catalog.ProcedureKey(name), nil, catalog.RoutineVersionKey)
-	}
-	return d.write(ctx, catalog.ProcedureKey(name), p, catalog.RoutineVersionKey)
-}
-
 // SetTriggers stores all the database's triggers, in the order in which they are to fire.
 func (d *Database) SetTriggers(ctx *sql.Context, triggers []*Trigger) (err error) {
 	routines := make([]catalog.Routine, len(triggers))

@@ -49,8 +49,3 @@ func (d *Database) Routines(ctx *sql.Context, of parse.Object) (all []catalog.Ro
 	})
 	return all, err
 }
-
-// UnparsableProcedure is UnparsableRoutine for a procedure.
-func UnparsableProcedure(name string, refusal error) error {
-	return UnparsableRoutine(parse.ProcedureObject, name, refusal)
-}

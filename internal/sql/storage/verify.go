@@ -81,7 +81,10 @@ func NewVerifier(ctx context.Context, view View, blobs BlobSource) (*Verifier, e
 	if err := each(view.Scan(ctx, catalog.Jobs, kv.Ascending), v.checkJob); err != nil {
 		return nil, err
 	}
-	if err := each(view.Scan(ctx, catalog.Procedures, kv.Ascending), v.checkProcedure); err != nil {
+	if err := each(view.Scan(ctx, catalog.Procedures, kv.Ascending), v.checkRoutine); err != nil {
+		return nil, err
+	}
+	if err := each(view.Scan(ctx, catalog.Functions, kv.Ascending), v.checkRoutine); err != nil {
 		return nil, err
 	}
 	if err := v.checkTriggers(); err != nil {
@@ -156,12 +159,16 @@ func (v *Verifier) checkJob(key []byte, stored kv.Value) error {
 	return nil
 }
 
-func (v *Verifier) checkProcedure(key []byte, stored kv.Value) error {
+func (v *Verifier) checkRoutine(key []byte, stored kv.Value) error {
+	of := parse.ProcedureObject
+	if catalog.Functions.Contains(key) {
+		of = parse.FunctionObject
+	}
 	var p catalog.Routine
 	if err := catalog.Decode(stored, &p); err != nil {
-		v.problem("procedure %q: %v", key, err)
+		v.problem("%s %q: %v", of, key, err)
 	} else if _, err := parse.ParseOne(p.Create, parserOptions(p.SQLMode)); err != nil {
-		v.problem("%s", sqlerr.Translate(UnparsableProcedure(p.Name, err)).Message)
+		v.problem("%s", sqlerr.Translate(UnparsableRoutine(of, p.Name, err)).Message)
 	}
 	return nil
 }
