@@ -2,7 +2,6 @@ package bind
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -195,8 +194,8 @@ func (b *binder) arguments(s *scope, list sqlparser.SelectExprs) []expr.Expr {
 }
 
 func (b *binder) placeholder(s *scope, ast *sqlparser.SQLVal) expr.Expr {
-	n, err := strconv.Atoi(strings.TrimPrefix(string(ast.Val), ":v"))
-	if err != nil || n < 1 || n > len(b.options.Params) || len(s.views) > 0 {
+	n := parse.Placeholder(ast)
+	if n < 1 || n > len(b.options.Params) || len(s.views) > 0 {
 		fail(sqlerr.Syntax.New("A placeholder is allowed only in a prepared statement"))
 	}
 	return b.options.Params[n-1]

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -27,6 +28,14 @@ func ObjectOf(spec *sqlparser.ProcedureSpec) Object {
 		return FunctionObject
 	}
 	return ProcedureObject
+}
+
+// Placeholder returns the number, from 1, of the placeholder that an expression is, or else 0.
+func Placeholder(e sqlparser.Expr) (n int) {
+	if v, ok := e.(*sqlparser.SQLVal); ok && v.Type == sqlparser.ValArg {
+		n, _ = strconv.Atoi(strings.TrimPrefix(string(v.Val), ":v"))
+	}
+	return n
 }
 
 // Characteristics is what a routine says of itself, in capitals. What it leaves out is empty.

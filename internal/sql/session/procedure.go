@@ -134,11 +134,17 @@ func (h *routineHost) arguments(ctx *sql.Context, req *request, ast *sqlparser.C
 	args := make([]procedure.Variable, len(spec.Params))
 	reserved := h.memory.Reserve() // until the parameters are charged for them
 	defer reserved.Release()
+	values, types, err := h.queries.planner.Arguments(ctx, &req.Input)
+	if err != nil {
+		return nil, err
+	}
 	for i, p := range spec.Params {
 		if p.Direction != sqlparser.ProcedureParamDirection_In && variableName(ast.Params[i], req.Locals) == "" {
 			return nil, errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
 		}
-		if args[i], _, err = h.queries.evaluateVariable(ctx, &req.Input, &ast.Params[i], false); err != nil {
+		if n := parse.Placeholder(ast.Params[i]); 0 < n && n <= len(values) { // as most are, and they need no plan
+			args[i] = procedure.Variable{Value: values[n-1], Type: types[n-1], Padding: expr.Padding{Exact: true}}
+		} else if args[i], _, err = h.queries.evaluateVariable(ctx, &req.Input, &ast.Params[i], false); err != nil {
 			return nil, err
 		}
 		if err := reserved.Add(ctx, procedure.ChargeFor(args[i].Value)); err != nil {
