@@ -26,9 +26,9 @@ type Function struct {
 	Effects Effects
 	Assigns []string   // the user variables that it may set, in lower case
 	Past    *plan.Past // nil unless it is from the past
-	// Runner returns the Run of an expr.Routine. It is given the definer of the view that has the call, or the zero Definer.
+	// Runner returns the Run of an expr.Routine. It is told whether a view has the call, and whose privileges that has, if not its user's.
 	// It is nil in a catalog whose plans are never run.
-	Runner func(invoker plan.Definer) func(*expr.Arguments) (any, error)
+	Runner func(inView bool, invoker plan.Definer) func(*expr.Arguments) (any, error)
 }
 
 // Effects is what a function's body may do, with all the routines and views that it uses. What it declares of itself is not asked.
@@ -99,7 +99,7 @@ func (b *binder) storedCall(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
 	}
 	routine.Padding, _ = DeclaredNumber(*result, routine.Type)
 	if f.Runner != nil {
-		routine.Run = f.Runner(s.definer)
+		routine.Run = f.Runner(len(s.views) > 0, s.definer)
 	}
 	return routine.Call(b.arguments(s, ast.Exprs))
 }

@@ -25,6 +25,7 @@ type StoredFunction struct {
 	Caller  *Query
 	AsOf    any // the time at which the view that calls it is read, or nil
 	Writes  bool
+	InView  bool
 	Invoker plan.Definer // that view's definer, or the zero Definer
 }
 
@@ -84,8 +85,8 @@ func (c *resolver) findFunction(ctx *sql.Context, name bind.Name) (*bind.Functio
 	return found, nil
 }
 
-func (f StoredFunction) runner(invoker plan.Definer) func(*expr.Arguments) (any, error) {
-	f.Invoker = invoker
+func (f StoredFunction) runner(inView bool, invoker plan.Definer) func(*expr.Arguments) (any, error) {
+	f.InView, f.Invoker = inView, invoker
 	return func(args *expr.Arguments) (any, error) {
 		return args.Env.Ctx.Session.(FunctionCaller).CallFunction(&f, args)
 	}

@@ -55,6 +55,7 @@ type frame struct {
 	depth    int            // how many routines it is in
 	enclosed bool           // one of them is a trigger or a function, so nothing may commit
 	forWrite bool           // and a write has set that off
+	inView   bool           // or a view has
 	counts   forward.Counts // of the step before, in the innermost routine
 }
 

@@ -71,6 +71,9 @@ const maxIdleFunctions = 32
 
 const freeStackBytes = 32 << 10
 
+// errActsAsReader keeps a tenant's view from changing the session of whoever reads it.
+var errActsAsReader = sqlerr.Unsupported.New("A function that a view calls cannot use a named lock, or set a system variable of the session")
+
 // CallFunction implements planner.FunctionCaller.
 func (s *Session) CallFunction(stored *planner.StoredFunction, args *expr.Arguments) (any, error) {
 	if s.run.phase != executing {
@@ -161,6 +164,7 @@ func (h *routineHost) runFunction(ctx *sql.Context, f *calledFunction) (any, err
 		caller.restore(h.state)
 	}()
 	f.running, h.queries.planner.AsOf = true, f.AsOf
+	h.run.inView = h.run.inView || f.InView
 	h.access.Restore(f.own)
 	value, err := f.Run()
 	if err != nil && f.Writes && !sqlerr.EndsTransaction(err) {

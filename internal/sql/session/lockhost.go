@@ -36,6 +36,9 @@ func (l *lockHost) OpenCurrent(ctx *sql.Context) (*storage.Database, error) {
 func (l *lockHost) Follow(elsewhere *base.Elsewhere) error { return l.tx.needs(elsewhere) }
 
 func (l *lockHost) Prepare(onlyAsks bool) (undo func(), _ error) {
+	if l.run.inView {
+		return nil, errActsAsReader
+	}
 	before, retry := l.run.Effects, l.run.retry
 	if err := l.tx.forbidReplay(); err != nil {
 		return nil, err

@@ -202,6 +202,8 @@ func (st *setter) apply(ctx *sql.Context, x assignment, before *firstValues) (er
 		err = procedure.Assign(ctx, nil, "@"+x.name, procedure.Variable{Value: x.value, Type: x.t})
 	case x.name == sql.AutoCommitSessionVar && st.run.enclosed:
 		err = ddl.ErrEnclosedAutocommit
+	case st.run.inView && !st.vars.OfRoutine(name):
+		err = errActsAsReader
 	default:
 		err = ctx.SetSessionVariable(ctx, x.name, x.value)
 	}
