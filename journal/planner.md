@@ -42,7 +42,7 @@ a view, trigger or procedure reaches only its own, and has no global privilege. 
 
 **We kept the library's grammar, but not its tokenizer's view of the text.** A grammar of our own would have been some thousands of lines more.
 But seven separate passes over the text had grown up around the parser, each with the library's tokenizer. One lexer now serves them all, and the parser
-is shown only a draft made from its tokens. Syntax that the parser lacks travels through it as a call of a function with a reserved name.
+is shown only a draft made from its tokens. Syntax that the parser lacks travels through it as a call of a function with a reserved name. We later [replaced it](parser.md).
 
 ## What it cost the main job
 The old sale at 5,000 commits/s, four runs of 15 s of each in turn, on a 32-core machine that ran nothing else. The books balanced in all.
