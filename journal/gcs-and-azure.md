@@ -50,3 +50,7 @@ A store with stale listings can hide a change, and so can one of the same size w
 
 ## The fourth server
 SeaweedFS 4.18 was tried first. Started alone, it had not finished the suite's 20 races of 16 creates after 134 s. MinIO does the whole suite in 2 s.
+
+The suite then failed on MinIO twice in 20 runs, with a reset connection. MinIO hangs up after every 412 without saying so, and 3 of 100 requests that followed one at once were reset.
+The client would have retried, but the next request may be the log's. The S3 driver now drops a connection that has had a 412, and 1,500 such requests in a row were answered.
+That costs a handshake for each lost create, which only probes, seals, retries and hedges have.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -83,7 +84,7 @@ func (b *bucket) configure(o *sdk.Options) {
 	if !isAmazon(o.BaseEndpoint) && aws.IsCredentialsProvider(o.Credentials, (*ec2rolecreds.Provider)(nil)) {
 		o.Credentials = nil
 	}
-	o.HTTPClient = remote.NewSender(o.HTTPClient.(*awshttp.BuildableClient).GetTransport(), checkReply)
+	o.HTTPClient = hangUpAfterLosses(remote.NewSender(o.HTTPClient.(*awshttp.BuildableClient).GetTransport(), checkReply))
 	o.APIOptions = append(o.APIOptions, followRedirects)
 	o.Logger = logging.Nop{}
 	// Retrying is the Client's job, and TryCreate promises a single PUT.
@@ -93,6 +94,19 @@ func (b *bucket) configure(o *sdk.Options) {
 	// Create sends its own checksum, and readers check theirs.
 	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 	o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+}
+
+// hangUpAfterLosses leaves the body of a 412 unread, which keeps its connection out of the pool.
+// MinIO closes that connection unannounced, which would fail the next request on it, perhaps the log's.
+func hangUpAfterLosses(send remote.Sender) remote.Sender {
+	return func(req *http.Request) (*http.Response, error) {
+		resp, err := send(req)
+		if err == nil && resp.StatusCode == http.StatusPreconditionFailed {
+			resp.Body.Close()
+			resp.Body = http.NoBody
+		}
+		return resp, err
+	}
 }
 
 func isAmazon(endpoint *string) bool {

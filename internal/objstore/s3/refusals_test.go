@@ -67,3 +67,19 @@ func TestAListingWhoseTokenDoesNotAdvanceFails(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAConnectionIsNotUsedAgainAfterALostCreate(t *testing.T) {
+	peers := make(chan string, 2)
+	b := serve(t, "", func(w http.ResponseWriter, r *http.Request) {
+		peers <- r.RemoteAddr
+		http.Error(w, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
+	})
+	for range 2 {
+		if err := b.Create(t.Context(), "x", []byte("x")); !errors.Is(err, objstore.ErrExists) {
+			t.Fatal(err)
+		}
+	}
+	if first, second := <-peers, <-peers; first == second {
+		t.Errorf("both creates came from %s", first)
+	}
+}
