@@ -129,7 +129,8 @@ func startAzurite(t *testing.T) string {
 	port, key := freePort(t), base64.StdEncoding.EncodeToString([]byte(secretKey))
 	t.Setenv("AZURITE_ACCOUNTS", "account:"+key)
 	endpoint := serve(t, port, "azurite/node_modules/.bin/azurite-blob",
-		"--blobHost", "127.0.0.1", "--blobPort", port, "--disableTelemetry", "--inMemoryPersistence", "--silent", "--skipApiVersionCheck")
+		"--blobHost", "127.0.0.1", "--blobPort", port, "--disableTelemetry", "--inMemoryPersistence", "--silent", "--skipApiVersionCheck",
+		"--blobKeepAliveTimeout", "60") // by default it closes idle connections before the driver does
 	connection := "AccountName=account;AccountKey=" + key + ";BlobEndpoint=" + endpoint + "/account"
 	t.Setenv("AZURE_STORAGE_CONNECTION_STRING", connection)
 	client, err := container.NewClientFromConnectionString(connection, "bucket", nil)
