@@ -58,7 +58,7 @@ type verdict struct {
 	counts  map[string]int
 	all     []*Entry
 	spares  bool // the run had no etcd
-	flooded bool // the run had -overload
+	flooded bool // the run had -overload or -crowd
 
 	outages, faults, readOnly, kills, jumps []*Entry
 }
@@ -74,6 +74,7 @@ func (v *verdict) fail(rule string, e *Entry, format string, args ...any) {
 func judge(all []*Entry) *verdict {
 	v := &verdict{broken: map[string][]string{}, unsure: map[string][]string{}, counts: map[string]int{}, all: all}
 	v.jumps = slices.DeleteFunc(slices.Clone(all), func(e *Entry) bool { return e.Type != "clock" })
+	v.counts["commits a second, in the best half minute"] = bestRate(all)
 	byDB := map[string][]*Entry{}
 	for _, e := range all {
 		switch e.Type {

@@ -30,6 +30,7 @@ var (
 	spares     = flag.Bool("spares", false, "run without etcd: one node serves, and two wait")
 	overlap    = flag.Int("overlap", 1, "how many faults strike at once")
 	overload   = flag.Int("overload", 0, "how many more clients send without rest")
+	crowd      = flag.Int("crowd", 0, "how many more clients make cheap commits without rest, about six a second each")
 	feeds      = flag.String("feeds", "", "the databases whose feeds are turned on and followed, such as main,piped,work,quiet0")
 	replicas   = flag.Int("replicas", 0, "replicas of each database, from which two sessions in three then read")
 	fileStore  = flag.Bool("file-store", false, "keep the data in a directory, under strace, as power-cut needs; faults of the store then miss")

@@ -9,13 +9,14 @@ import (
 // They are judged as all others are, so a refusal that had any effect breaks a rule.
 func startOverload() {
 	n := *overload / 8
-	if n > 0 {
+	if n+*crowd > 0 {
 		save(&Entry{Type: "flood", Start: now()})
 	}
 	spawn(2*n, "main", 0, mix(false))
 	spawn(n, "main", 0, (*worker).hot)
 	spawn(n, "main", 0, (*worker).careless)
 	spawn(4*n, work, 0, (*worker).flood)
+	spawn(*crowd, work, 0, (*worker).markTwice)
 }
 
 // flood inserts rows that nobody else wants, so that it waits for cores and for the log, and never for a lock.
@@ -24,8 +25,29 @@ func (w *worker) flood() {
 		w.finish(w.do("INSERT INTO marks SELECT ?, MIN(CRC32(a.n * b.n)) MOD 1 FROM nums a, nums b", w.batch("flood", 1).ID))
 		return
 	}
+	w.markTwice()
+}
+
+func (w *worker) markTwice() {
 	e := w.batch("flood in a transaction", 2)
 	w.transact(w.step("INSERT INTO marks VALUES (?, 0)", e.ID), w.step("INSERT INTO marks VALUES (?, 1)", e.ID))
+}
+
+// bestRate returns the most acknowledged commits a second that any half minute had.
+func bestRate(entries []*Entry) (best int) {
+	const seconds = 30
+	windows := map[int64]int{}
+	for _, e := range entries {
+		if e.Outcome == committed && (len(e.Writes) > 0 || e.Type == "batch" && e.Rows > 0) {
+			for i := range int64(seconds) {
+				windows[e.End/1e6+i]++
+			}
+		}
+	}
+	for _, n := range windows {
+		best = max(best, n/seconds)
+	}
+	return best
 }
 
 var neverRefused = regexp.MustCompile(`^(BEGIN$|COMMIT|ROLLBACK|ALTER|CREATE|DROP|RENAME|TRUNCATE|USE|KILL|SELECT 1$|CALL varve)`)
