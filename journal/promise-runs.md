@@ -1,7 +1,7 @@
 # Runs of the promise checker
 
-These are the runs of [`test/promisecheck`](../test/promisecheck/README.md) since [release 0.2.0](promises-in-0.2.0.md). Each had three nodes, a simulated store, and four or eight cores of a busy machine.
-So none of its runs came near 5,000 commits a second: the rates were 350 at most. [The last runs](#the-check-of-030) are of release 0.3.0. A killed node comes back with its disk kept, wiped, corrupt or old, as drawn.
+These are the runs of [`test/promisecheck`](../test/promisecheck/README.md) since [release 0.2.0](promises-in-0.2.0.md). Each had three nodes and a simulated store, and most had four or eight cores of a busy machine.
+So most ran at 350 commits a second or less; [a few passed 5,000](#over-5000-a-second-and-moving-in). [The last runs](#the-check-of-030) are of release 0.3.0. A killed node comes back with its disk kept, wiped, corrupt or old, as drawn.
 Every run ends by destroying all but the bucket, which counts as a fault.
 
 | commit | seed | faults | commits | violations |
@@ -319,3 +319,77 @@ Of [the arguments that a fault has no fix](what-a-node-cannot-know.md), three st
 - **A freeze beside slow replies.** Refusing B gives an error, and no wrong answer. Varve already refuses such a B where the dates leap by over 2 s. The page also names a fix that was not built.
 - **A freeze of under 2 s, if the node lives.** The restore could wait for NTP's next sample.
 - **An older copy, or one at a new address, when the others' ports refuse connections.** etcd shows that the store differs. B could be told to take a new `--etcd-prefix`, as it is when the others are silent.
+
+## Over 5,000 a second, and moving in
+
+A model that had written none of the code made these runs on a busy machine. It wrote `-crowd` and the script for moving in, and nobody else has reviewed those. Runs had four cores, or a share of 16 where that is said.
+
+| commit | seed | shape | faults | commits | what broke |
+|---|---|---|---|---|---|
+| b394275d | 7710801 | four feeds, `-overlap 2` | 11 | 20,441 | nothing |
+| b394275d | 7710811 | a backup that follows, started by mistake for the next script | 11 | 30,747 | nothing; the lost region cost 3.6 s |
+| b394275d | 7710802 | `-file-store`: three hung disks and two cuts of the power | 6 | 23,958 | nothing |
+| b394275d | 7710812 | [moving in](promise-runs-moving-in.py) | 18 | not counted | the script, at its first recovery: it had not created a trigger's definer there |
+| a999e8aa | 7710813 | moving in | 27 | 21,914 | nothing |
+| a999e8aa | 7710821 | `varve verify --rate 5500 --shops 0 --quiet-tenants 0` | 11 | 244,784 | nothing |
+| ab75cff3 | 7710822 | `varve verify --rate 7000`, 16 cores | 19 | 359,987 | nothing |
+| ab75cff3 | 7710803 | `-crowd 2000`, two feeds, 16 cores | 8 | 600,434 | nothing |
+| ab75cff3 | 7710823 | `varve verify --rate 8000`, 16 cores | 6 | 357,701 | nothing |
+| ab75cff3 | 7710824 | `varve verify --rate 7500 --latency 10ms-40ms`, 16 cores | 17 | 708,518 | nothing |
+| 4847260a | 7710804 | `-crowd 3000 -overload 400` | 5 | 188,794 | nothing, in 60,823 refusals |
+| 4847260a, with `commit-returns-early` planted | 7710814 | moving in | 15 | not counted | 50 reports of lost commits, as there should be |
+| a3dc0be0 | 7710815 | moving in | 27 | 21,686 | nothing |
+| a3dc0be0 | 7710805 | replicas and feeds, `-overlap 2` | 13 | 17,788 | nothing |
+
+The checker excused seven reads, under pipelining or provisional reads. The fast runs drew kills, pauses, moves, and stops or isolations. In the last four of them, nodes had 4 GiB.
+The hung disk and the cut of the power were [made as before](#how-the-faults-are-made), and not on real hardware.
+
+### The rate
+
+| seed | commits a second, in the best half minute | |
+|---|---|---|
+| 7710803 | 6,918 | The crowd alone averaged 6,160 over all its 94 s, stalls included. The feeds carried 583,841 commits. |
+| 7710824 | 6,224 | 5,647 in its best minute, through a kill, a pause and a stop of standbys, and a move. Its store was five times as quick as the default. |
+| 7710823 | 4,980 | |
+| 7710821 | 4,062 | |
+| 7710822 | 3,419 | Nearly every round had bad weather. |
+| 7710804 | 2,803 | So refusals for overload have still not been checked at 5,000. |
+
+**`varve verify` has still not held 5,000 on the default store.** The first guess was a lack of cores, and four times as many did not help. Its crowd has a client for each half second of offered transactions, and all were busy, at 0.5 to 0.9 s each.
+In seed 7710823, over half of the commits' wait was for locks. Two lists take 8% of the choices at any rate, so offering more probably only lengthens their queues. And 6 attempts end with 1213 for each 100 commits, which would explain why an offer of 5,000 gave 4,680.
+The crowd of `promisecheck` inserts rows that nobody else wants. It is judged only for whole, lost, refused and repeated commits; the usual load beside it is judged for the rest.
+
+**An index build did not end under that load.** Twice, `CREATE INDEX` on under 200,000 rows had no reply when its client gave up, after 55 s. During one, nothing committed for 5 s.
+That fits [the pauses that lengthen](../docs/long-jobs.md#what-waits) when writers outrun a job, but it was not traced.
+
+### Moving in
+
+Twelve clients wrote to MySQL 8.4, with a trigger, a cascade, large values, a table with no key, and three changes of schema. A second MySQL followed the feed, and a backup the same database.
+Owners were killed, stopped, paused and moved, and came back with their own, old or empty disks. The source was killed, and importers were killed, or paused and then woken beside a successor. One fault struck early in the import, and one at the cutover.
+
+| promise | how it was judged |
+|---|---|
+| 68: each change once and in order | A snapshot's counters say what else it must hold. It must also have every commit that was acknowledged before its newest began. |
+| 69: no other write before the cutover | A client kept trying, and never succeeded. A cutover from a writable source failed. |
+| 69: no import after it | An importer slept through the cutover, and woke to a new row at the source. The row did not arrive. |
+| 61, 62: the feed | Snapshots of the replica, and of the old server as the way back, by the same rules. Both ended with every commit. |
+| 64, 65, 69: the backup | Recoveries to before and after the cutover equalled `AS OF` at the source, and took writes. |
+| 1, 12, 29 | After the cutover, by each writer's next read and each snapshot, and from the bucket alone. |
+
+**Not checked:** MariaDB as the source, a copy that takes more than seconds, promise 63, a roll from 0.2.0, and the collector beside an import.
+
+### Five changes to tests
+
+| change | verdict |
+|---|---|
+| The reproduction of a short freeze under NTP was narrowed | As strict. Its old form passes. |
+| So was that of wrong dates after an idle spell | **It hid a wrong answer.** Its old form still failed 20 times of 20: after the dates had come back, `AS OF` lacked an acknowledged commit. The test that had taken its place wrote for a minute more, and the old one only once. Since 2d0d9cec that time is refused. Run a reproduction's old form before narrowing it. |
+| The heat map's test ignored bundles | Looser: any number could be left behind. It now allows only as many as the last map lists. |
+| `TestTemplates` accepts a packet's first statement | Right, but looser: it ignored the rest, whose loss the old case had ruled out. It now checks that. |
+| The test of an exported `sql_mode` | As strict, with six cases for two. A mode that is set on an owner of 0.2.0 now keeps MySQL's meaning, [by design](accepted-settings.md#division-by-zero). |
+| `MD5(UUID())` in the feed's statements | As good at catching a statement that is run again, but no column had the type of `UUID()` any more. Now there are both, except in MariaDB. |
+
+### Two failures that were seen once
+
+- **`TestAnAccountThatKeepsEndingNodesIsHeldOff`.** A crash was [forgotten if no witness answered in time](bugs/a-crash-counted-only-after-a-restart.md). That is fixed, but no log shows that it was the cause.
+- **`TestBackups` is still not traced.** Its four usual seeds passed 1,000 times each, and 1,500 fresh ones once. So did 150 runs each of the first ten at the parent of cfc4740a, so nothing shows that this fix was its cure.
