@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -56,6 +57,9 @@ func (t translator) translate(e sqlparser.Expr) (expr.Expr, error) {
 	case *sqlparser.CaseExpr:
 		return t.cases(e)
 	case *sqlparser.ConvertExpr:
+		if e.Name == parse.CastArray {
+			return nil, sqlerr.Unsupported.New("CAST(... AS ... ARRAY) is supported only as a whole part of an index")
+		}
 		return t.cast(t.operand(e.Expr), e.Type)
 	case *sqlparser.ConvertUsingExpr:
 		return t.using(t.operand(e.Expr), e.Type)
