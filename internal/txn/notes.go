@@ -134,7 +134,7 @@ const (
 )
 
 // MayNote reports whether the transaction has to find out if notes are wanted.
-func (t *Txn) MayNote() bool { return t.m.noting.Load() != notesRuledOut }
+func (t *Txn) MayNote() bool { return t.private == nil && t.m.noting.Load() != notesRuledOut }
 
 // RuleOutNotes is for a transaction that has read that none are wanted. It does nothing after ExpectNotes.
 func (t *Txn) RuleOutNotes() { t.m.noting.CompareAndSwap(notesUnknown, notesRuledOut) }

@@ -17,6 +17,10 @@ func (t *Txn) Get(ctx context.Context, key []byte, access Access) (kv.Value, err
 
 // getOver is Get with the given writes laid over the snapshot.
 func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
+	if t.private != nil {
+		value, _ := writes.get(key)
+		return value, nil
+	}
 	t.noteLaggingKey(key, access.Unused)
 	if t.opts.ReadOnly {
 		return t.fetchVisible(ctx, key, access.Unused)
@@ -174,7 +178,7 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 // Peek is Get without a lock and without validation, so nothing that is written may depend
 // on its answer alone. As after Get, a reply waits until that answer is durable.
 func (t *Txn) Peek(ctx context.Context, key []byte) (kv.Value, error) {
-	if value, ok := t.writes.get(key); ok {
+	if value, ok := t.writes.get(key); ok || t.private != nil {
 		return value, t.fixIncrement(t.reads.point(key))
 	}
 	t.noteLaggingKey(key, 0)
@@ -243,6 +247,9 @@ func (t *Txn) fetch(ctx context.Context, key []byte) (value kv.Value, err error)
 }
 
 func (t *Txn) onSnapshot(ctx context.Context, read func(context.Context) error) error {
+	if t.private != nil { // which has none to prefetch from, or to estimate
+		return nil
+	}
 	if err := t.start(ctx); err != nil {
 		return t.report(err)
 	}

@@ -37,6 +37,9 @@ func (f *Frozen) Get(ctx context.Context, key []byte, access Access) (kv.Value, 
 
 // Scan is like Txn.Scan.
 func (f *Frozen) Scan(ctx context.Context, span kv.Span, dir kv.Direction, access Access) kv.Iterator {
+	if f.t.private != nil {
+		return f.writes.scan(span.Clone(), dir)
+	}
 	return &scan{
 		t: f.t, ctx: ctx, dir: dir, access: access, attempt: f.attempt,
 		writes: f.writes, rest: span.Clone(), done: span.Empty(),

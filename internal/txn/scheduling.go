@@ -98,7 +98,7 @@ func (t *Txn) Lock(ctx context.Context, span kv.Span, access Access) error {
 	if t.ended {
 		return ErrEnded
 	}
-	if t.opts.ReadOnly || access.Mode == Plain {
+	if t.opts.ReadOnly || t.private != nil || access.Mode == Plain {
 		return nil
 	}
 	if err := t.afford(ctx); err != nil {

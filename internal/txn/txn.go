@@ -211,6 +211,7 @@ type Txn struct {
 	overlap   overlap
 	writes    writeSet
 	uploads   []*upload
+	private   *Changes // nil unless it is on a Private, and so has no Manager
 
 	stalls    atomic.Int64
 	stopwatch stopwatch
@@ -220,7 +221,12 @@ type Txn struct {
 }
 
 // Wrote reports whether Commit would have anything to append.
-func (t *Txn) Wrote() bool { return !t.writes.empty() }
+func (t *Txn) Wrote() bool {
+	if t.private != nil {
+		return t.private.All || len(t.private.Keys) > 0
+	}
+	return !t.writes.empty()
+}
 
 // AskedForLocks reports whether any attempt has made an Explicit access. The loser of a deadlock gives up those locks as it restarts.
 func (t *Txn) AskedForLocks() bool { return t.scheduler.AskedForLocks() }

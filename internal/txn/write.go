@@ -12,6 +12,9 @@ func (t *Txn) Put(ctx context.Context, key []byte, value kv.Value) error {
 }
 
 func (t *Txn) put(ctx context.Context, w write) error {
+	if t.private != nil {
+		return t.putPrivate(ctx, w.Write)
+	}
 	if err := w.Check(); err != nil {
 		return err
 	}
@@ -54,6 +57,10 @@ func (t *Txn) Delete(ctx context.Context, key []byte) error { return t.Put(ctx, 
 
 // Clear removes every key in span, at a cost that does not depend on how many there are.
 func (t *Txn) Clear(ctx context.Context, span kv.Span) error {
+	if t.private != nil {
+		t.clearPrivate(span)
+		return nil
+	}
 	span = span.Clone()
 	if err := t.lockToWrite(ctx, span); err != nil || span.Empty() {
 		return err

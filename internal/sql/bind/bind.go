@@ -43,6 +43,8 @@ type Name struct {
 	Within string
 	// Trusted says that it is beneath a view, and so needs no privilege of the view's user.
 	Trusted bool
+	// InView says that it is beneath a view, whoever's privileges that has.
+	InView bool
 }
 
 // Relation is a table or a view.

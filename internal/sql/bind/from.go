@@ -203,7 +203,7 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 
 // qualify completes a table's name. It is the one gate that keeps stored code in its database.
 func (b *binder) qualify(s *scope, table sqlparser.TableName) Name {
-	name := Name{Database: cmp.Or(table.DbQualifier.String(), s.database), Table: table.Name.String(), AsOf: s.asOf, Trusted: s.trusted}
+	name := Name{Database: cmp.Or(table.DbQualifier.String(), s.database), Table: table.Name.String(), AsOf: s.asOf, Trusted: s.trusted, InView: len(s.views) > 0}
 	if name.Database == "" {
 		fail(errNoDatabase.New("No database selected"))
 	}

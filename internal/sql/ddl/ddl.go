@@ -30,6 +30,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/spelling"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/temporary"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -46,6 +47,11 @@ type Host interface {
 	// Open returns the database that the statement changes, and Look one whose schema it only reads.
 	Open(ctx *sql.Context, name string) (*storage.Database, error)
 	Look(ctx *sql.Context, name string) (*storage.Database, error)
+	// Enter is Open for a statement that changes only temporary tables.
+	Enter(ctx *sql.Context, name string) (*storage.Database, error)
+	// Temporary returns the session's temporary tables. No rollback undoes SetTemporary.
+	Temporary() *temporary.Tables
+	SetTemporary(ctx *sql.Context, to *temporary.Tables) error
 	// Sources finds the databases that one may be a copy of, whoever may see them.
 	Sources(ctx *sql.Context) (storage.Sources, error)
 	CreateDatabase(ctx *sql.Context, name string) error

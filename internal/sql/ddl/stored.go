@@ -140,6 +140,11 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 	}
 	c := r.newStoredCode(n)
 	checkName(errTableName, parse.TableObject, n.Name)
+	for _, table := range parse.TablesRead(spec.ViewExpr) {
+		if r.temporary(name{Database: n.Database, Name: table}) != nil {
+			fail(code(1352, "HY000").New("View's SELECT refers to a temporary table '%s'", table))
+		}
+	}
 	c.bindView(spec)
 	switch e := r.entry(c.db, n.Name); {
 	case ast.OrReplace && e.Table != nil:

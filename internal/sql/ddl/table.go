@@ -21,43 +21,60 @@ import (
 )
 
 func (r *runner) createTable(ast *parse.CreateTable) (result types.OkResult) {
+	if ast.Temporary {
+		return r.createTemporary(ast)
+	}
 	n := r.qualify(ast.Table, sql.PrivilegeType_Create)
-	var ofOriginal *storage.Database
-	var selected []plan.Result
 	if ast.Query != nil {
 		r.qualify(n, sql.PrivilegeType_Insert)
 	}
 	d := r.open(n)
-	if ast.Like != nil {
-		ofOriginal = must(r.host.Look(r.ctx, r.qualify(*ast.Like).Database))
-		r.authorizeMention(ofOriginal, ast.Like.Name, sql.PrivilegeType_Select)
-	} else if ast.Query != nil {
-		query := must(r.host.Bind(r.ctx, ast.Query, bind.Options{Database: r.ctx.GetCurrentDatabase()}, nil))
-		check(r.host.Authorize(r.ctx, catalog.Account{}, query.Privileges...))
-		selected = query.Results
-	}
+	ofOriginal, selected := r.modelOf(ast)
 	checkName(errTableName, parse.TableObject, n.Name)
 	if r.isTaken(d, n.Name) {
 		r.failUnless(ast.IfNotExists, errTableExists.New("Table '%s' already exists", n.Name))
 		return result
 	}
 	r.checkGrants(d, n.Name)
-	to := &catalog.Table{Collation: d.GetCollation(r.ctx).Name(), Indexes: []catalog.Index{{Name: catalog.PrimaryName, Unique: true}}}
-	if ast.Like != nil {
-		to = emptyCopy(r.mentioned(ofOriginal, ast.Like.Name), n.Name)
-	}
-	to.Name = n.Name
-	e := r.newEdit(d, &catalog.Table{}, to)
-	e.selected = selected
-	e.apply(ast.Clauses)
-	check(d.CreateTable(r.ctx, e.To, e.NextAutoValue))
-	if ast.Query != nil || ast.Like != nil && !system.SameName(r.qualify(*ast.Like).Database, n.Database) {
+	r.defineTable(d, ast, ofOriginal, selected)
+	if ast.Query != nil || ast.Like != nil && ofOriginal != d {
 		r.announceTable(n.Name)
 	}
 	if ast.Query == nil {
 		return result
+	} else if r.temporary(n) != nil { // which would get the rows
+		refuse("CREATE TABLE ... SELECT cannot make a table that a temporary one would hide; drop or rename that first")
 	}
 	return must(r.host.Insert(r.ctx, insertionOf(ast, n, selected)))
+}
+
+// modelOf authorizes LIKE or SELECT. It returns the database of the first's table, or the columns of the second.
+func (r *runner) modelOf(ast *parse.CreateTable) (ofOriginal *storage.Database, selected []plan.Result) {
+	switch {
+	case ast.Query != nil:
+		query := must(r.host.Bind(r.ctx, ast.Query, bind.Options{Database: r.ctx.GetCurrentDatabase()}, nil))
+		check(r.host.Authorize(r.ctx, catalog.Account{}, query.Privileges...))
+		selected = query.Results
+	case ast.Like == nil:
+	case r.temporary(*ast.Like) != nil:
+		ofOriginal = r.temporary(*ast.Like).Database()
+	default:
+		ofOriginal = must(r.host.Look(r.ctx, r.qualify(*ast.Like).Database))
+		r.authorizeMention(ofOriginal, ast.Like.Name, sql.PrivilegeType_Select)
+	}
+	return ofOriginal, selected
+}
+
+func (r *runner) defineTable(d *storage.Database, ast *parse.CreateTable, ofOriginal *storage.Database, selected []plan.Result) {
+	to := &catalog.Table{Collation: d.GetCollation(r.ctx).Name(), Indexes: []catalog.Index{{Name: catalog.PrimaryName, Unique: true}}}
+	if ast.Like != nil {
+		to = emptyCopy(r.mentioned(ofOriginal, ast.Like.Name), ast.Table.Name)
+	}
+	to.Name = ast.Table.Name
+	e := r.newEdit(d, &catalog.Table{}, to)
+	e.selected = selected
+	e.apply(ast.Clauses)
+	check(d.CreateTable(r.ctx, e.To, e.NextAutoValue))
 }
 
 // emptyCopy is LIKE, which leaves out the foreign keys and numbers the checks anew.
@@ -98,6 +115,9 @@ func (s summary) String() string {
 }
 
 func (r *runner) alterTable(ast *parse.AlterTable) (result types.OkResult) {
+	if t := r.temporary(ast.Table); t != nil {
+		return r.alterTemporary(t, ast)
+	}
 	needed := sql.PrivilegeType_Alter
 	if ast.OnlyIndex {
 		needed = sql.PrivilegeType_Index
@@ -112,8 +132,16 @@ func (r *runner) alterTable(ast *parse.AlterTable) (result types.OkResult) {
 	if renamed != n {
 		r.checkNewName(d, n.Name, renamed.Name) // before any long work
 	}
-	e := r.newEdit(d, t.Description(), t.Description())
-	e.apply(ast.Clauses)
+	result = r.alter(t, ast.Clauses)
+	if renamed != n {
+		r.rename(d, n.Name, renamed.Name)
+	}
+	return result
+}
+
+func (r *runner) alter(t *storage.Table, clauses []parse.Clause) (result types.OkResult) {
+	e := r.newEdit(t.Database(), t.Description(), t.Description())
+	e.apply(clauses)
 	e.Changed = e.changedValues()
 	e.Copied = func(rows int, converted bool) {
 		result.Info = summary{rows, expr.WarningsGiven(r.ctx.Session)}
@@ -122,9 +150,6 @@ func (r *runner) alterTable(ast *parse.AlterTable) (result types.OkResult) {
 		}
 	}
 	check(t.Alter(r.ctx, e.Alteration))
-	if renamed != n {
-		r.rename(d, n.Name, renamed.Name)
-	}
 	return result
 }
 
@@ -221,8 +246,17 @@ func (r *runner) dropTables(ast *parse.Drop) {
 	var names []name
 	var missing []string
 	listed := map[string]bool{} // by lower-case name, as all must be in one database
+	kept := r.host.Temporary()
 	for _, n := range ast.Names {
-		n = r.qualify(n, sql.PrivilegeType_Drop)
+		n = r.qualify(n)
+		if t := r.temporary(n); t != nil && ast.Object == parse.TableObject {
+			kept = kept.Without(t)
+			continue
+		} else if ast.Temporary {
+			missing = append(missing, n.Database+"."+n.Name)
+			continue
+		}
+		r.qualify(n, sql.PrivilegeType_Drop)
 		if listed[strings.ToLower(n.Name)] && system.SameName(n.Database, names[0].Database) {
 			fail(errNamedTwice.New("Not unique table/alias: '%s'", n.Name))
 		}
@@ -230,7 +264,7 @@ func (r *runner) dropTables(ast *parse.Drop) {
 	}
 	for _, n := range names {
 		sameDatabase(names[0], n)
-		if ast.Temporary || !r.dropTable(ast.Object, n, listed) {
+		if !r.dropTable(ast.Object, n, listed) {
 			missing = append(missing, n.Database+"."+n.Name)
 		}
 	}
@@ -240,6 +274,7 @@ func (r *runner) dropTables(ast *parse.Drop) {
 	for _, table := range missing {
 		r.failUnless(ast.IfExists, errUnknownTable.New("Unknown table '%s'", table))
 	}
+	check(r.host.SetTemporary(r.ctx, kept))
 }
 
 // dropTable reports whether there was anything to drop.

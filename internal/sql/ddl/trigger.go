@@ -29,6 +29,9 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 		fail(errTriggerElsewhere.New("Trigger in wrong schema"))
 	}
 	r.authorizeMention(r.open(table), table.Name, sql.PrivilegeType_Trigger)
+	if r.temporary(table) != nil {
+		fail(code(1361, "HY000").New("Trigger's '%s' is view or temporary table", table.Name))
+	}
 	c := r.newStoredCode(table)
 	checkName(errRoutineName, parse.TriggerObject, named)
 	t, all := r.mentioned(c.db, table.Name), must(c.db.Triggers(r.ctx))

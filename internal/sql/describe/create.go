@@ -55,7 +55,7 @@ func (o *object) createTable() (string, error) {
 		lines = append(lines, words("CONSTRAINT", quoteName(check.Name), "CHECK ("+enclosed(check.Expression)+")",
 			choose(check.Enforced, "", "/*!80016 NOT ENFORCED */")))
 	}
-	return words("CREATE TABLE", quoteName(o.name), "(\n  "+strings.Join(lines, ",\n  ")+"\n)", "ENGINE=InnoDB",
+	return words("CREATE", choose(o.isTemporary(), "TEMPORARY", ""), "TABLE", quoteName(o.name), "(\n  "+strings.Join(lines, ",\n  ")+"\n)", "ENGINE=InnoDB",
 		choose(next > 1, fmt.Sprint("AUTO_INCREMENT=", next), ""),
 		"DEFAULT CHARSET="+collation.CharacterSet().Name(),
 		choose(needsNaming(collation), "COLLATE="+collation.Name(), ""),

@@ -52,6 +52,8 @@ type Host interface {
 	// NoteUnopened has a later DatabaseNames of the same statement fail if one of these has been dropped or renamed.
 	NoteUnopened(names []string)
 	DumpTool() DumpTool
+	// TemporaryTable returns the session's of a name, or nil. No listing has those.
+	TemporaryTable(database, name string) *storage.Table
 	// LookInto returns databases or their stand-ins, which it opens side by side. One that does not exist is nil.
 	LookInto(ctx *sql.Context, names []string) ([]*storage.Database, error)
 	// OpenToShow returns a database for SHOW. If that is on another node, the statement may go there.

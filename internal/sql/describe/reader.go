@@ -243,8 +243,10 @@ func (d *database) objects(names []string) (all []*object, err error) {
 }
 
 func (o *object) allows(anyOf ...sql.PrivilegeType) bool {
-	return o.in.has(o.in.name, o.name, anyOf...)
+	return o.isTemporary() || o.in.has(o.in.name, o.name, anyOf...)
 }
+
+func (o *object) isTemporary() bool { return o.Table != nil && o.Table.Database().IsTemporary() }
 
 // ofTables makes a listing's function of one that is only for stored tables.
 func ofTables(rows func(*object, *catalog.Table) ([]row, error)) func(*object) ([]row, error) {

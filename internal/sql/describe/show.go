@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 var (
@@ -305,6 +306,9 @@ func (s *showBuilder) object() (*object, error) {
 	d, err := s.open(s.Name)
 	if err != nil {
 		return nil, err
+	}
+	if t := s.session.TemporaryTable(d.name, s.Name); t != nil && s.asOf == nil && s.Subject != "create view" {
+		return &object{in: d, name: t.Stored().Name, Object: storage.Object{Table: t}}, nil
 	}
 	found, err := d.objects([]string{strings.ToLower(s.Name)})
 	stored := s.Name

@@ -42,10 +42,6 @@ func (g *grammar) refuseUnbuilt(ast sqlparser.Statement) {
 		if ast.Returning != nil {
 			g.refuse("DELETE ... RETURNING is not supported")
 		}
-	case *CreateTable:
-		if ast.Temporary {
-			g.refuse("Temporary tables are not supported; use WITH, or an ordinary table")
-		}
 	case *Maintain:
 		if ast.Operation == "checksum" {
 			g.refuse("CHECKSUM TABLE is not supported; use varve check, or compare the sums of the rows' hashes")

@@ -89,6 +89,10 @@ func traitsOfDefinition(ast sqlparser.Statement) Traits {
 	switch ast := ast.(type) {
 	case *DefineDatabase:
 		return definitionTraits | ChangesSystem | Administers.when(!ast.Alter)
+	case *CreateTable:
+		if ast.Temporary {
+			return UsesRows | Writes
+		}
 	case *Drop:
 		if ast.Temporary {
 			return UsesRows | Writes | Destroys

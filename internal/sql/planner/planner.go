@@ -36,6 +36,7 @@ type source struct {
 	ast      sqlparser.Statement // nil for an expression, until its plan has to be made
 	key      planKey
 	reusable bool // it may well run again, so its plan is worth keeping
+	stored   bool // it is part of a view or a trigger that is being made
 
 	values []any // of its placeholders
 	types  []sql.Type
@@ -76,6 +77,8 @@ type Planner struct {
 	Access    *privilege.Checker
 	// AsOf is the time at which queries read, while a view that is read in the past calls a function. Otherwise it is nil.
 	AsOf any
+
+	own ownPlans
 }
 
 // Plan returns the plan of a SELECT or a write, from the cache if it is there, and the Env to run it in.
@@ -125,7 +128,7 @@ func (pl *Planner) Bind(ctx *sql.Context, in *Input, ast sqlparser.Statement, op
 	}
 	src.key.database, src.star = options.Database, options.Star
 	if options.Confined {
-		src.key.confined, src.locals = true, locals
+		src.key.confined, src.stored, src.locals = true, true, locals
 	}
 	q, _, err := pl.resolve(ctx, src)
 	if err != nil {
@@ -191,8 +194,7 @@ func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error)
 	var stale *Query
 	src.reusable = src.reusable && !pl.Databases.InPast() && pl.AsOf == nil
 	if src.reusable {
-		variants, _ := pl.Cache.plans.Get(src.key)
-		for _, q := range variants {
+		for _, q := range pl.variants(src.key) {
 			params, ok := q.takes(ctx, src)
 			if !ok {
 				continue
@@ -218,8 +220,7 @@ func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error)
 	warnings := pl.Session.WarningCount()
 	q, env, err := pl.makePlan(ctx, src)
 	if err == nil && src.reusable && !q.Unshared && pl.Session.WarningCount() == warnings { // a cached plan would not warn again
-		q.cached = true
-		pl.Cache.add(src.key, q, stale, q.bytes(src))
+		pl.keep(src.key, q, stale, q.bytes(src))
 	}
 	return q, env, err
 }
@@ -278,7 +279,7 @@ func (pl *Planner) bind(ctx *sql.Context, src source) (*Query, *expr.Env, error)
 func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env, err error) {
 	pl.Cache.Planned.Add(1)
 	q, env := &Query{}, &expr.Env{Ctx: ctx, Params: slices.Clip(src.values)}
-	names := &resolver{planner: pl, query: q, show: src.show, presentOnly: src.key.describe && len(src.values) > 0}
+	names := &resolver{planner: pl, query: q, show: src.show, ofStoredCode: src.stored, presentOnly: src.key.describe && len(src.values) > 0}
 	options := bind.Options{Database: src.key.database, Confined: src.key.confined, Rows: src.rows, AsOf: pl.AsOf}
 	options.Builder = &expr.Builder{Ctx: ctx, Collation: src.key.collation}
 	planning := pl.Memory.Reserve() // the account goes on covering the most that it has held until the statement ends

@@ -26,6 +26,8 @@ type Query struct {
 	// locals are the variables of a routine that it reads. They are its last parameters.
 	locals []localName
 
+	meanings []meaning // of the names of its tables
+
 	// Positions is a hash of the names of the columns that it assigns or reads by their places. It is zero if there are none.
 	Positions output.Digest
 

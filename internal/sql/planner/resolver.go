@@ -21,11 +21,17 @@ type resolver struct {
 	presentOnly bool        // the time after AS OF may be a placeholder, which has no value yet
 	unshared    bool
 	functions   map[bind.Name]*bind.Function
+
+	ofStoredCode bool             // it is being defined, and so sees no temporary table
+	unhidden     []*storage.Table // the temporary tables whose names have also meant something else
 }
 
 // Relation implements bind.Catalog.
 func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, error) {
 	pl := c.planner
+	if t, err := c.temporaryTable(ctx, name); t != nil || err != nil {
+		return bind.Relation{Table: t}, err
+	}
 	if err := pl.Access.CheckVisible(ctx, name.Database, name.Table); err != nil && !name.Trusted {
 		return bind.Relation{}, err
 	}
@@ -113,6 +119,7 @@ func (c *resolver) dependOn(ctx *sql.Context, d *storage.Database) (err error) {
 func (c *resolver) finish(ctx *sql.Context) error {
 	q := c.query
 	q.Unshared = q.Unshared || c.unshared
+	q.Privileges, q.ToExplain = slices.DeleteFunc(q.Privileges, c.isOnTemporary), slices.DeleteFunc(q.ToExplain, c.isOnTemporary)
 	if q.database == nil {
 		return nil
 	}

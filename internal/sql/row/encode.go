@@ -190,6 +190,10 @@ func (f *Format) Encode(ctx context.Context, r sql.Row, held []base.BlobRef, up 
 		if len(b.data) > MaxValueBytes {
 			return nil, fmt.Errorf("value of %d bytes is %w: the limit is %d", len(b.data), base.ErrTooLarge, MaxValueBytes)
 		}
+		if KeepsInRow(up) {
+			data = codec.AppendBytes(b.column.appendTag(data, wireBytes), b.data)
+			continue
+		}
 		ref, err := up.Upload(ctx, b.data)
 		if err != nil {
 			return nil, err

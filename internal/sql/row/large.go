@@ -25,6 +25,12 @@ type Uploader interface {
 	Upload(ctx context.Context, data []byte) (base.BlobRef, error)
 }
 
+// KeepsInRow reports whether up is a transaction on memory, whose rows hold their values however large.
+func KeepsInRow(up Uploader) bool {
+	tx, ok := up.(interface{ IsPrivate() bool })
+	return ok && tx.IsPrivate()
+}
+
 // Meter is a session that counts the memory of the values that it reads.
 type Meter interface {
 	// Pass waits until there is room for a value that will soon be dropped.

@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -70,6 +71,9 @@ func Load(ctx context.Context, m *txn.Manager, prefix []byte, after uint64, spaw
 	c.loaded = c.last
 	return c, it.Err()
 }
+
+// InMemory returns a counter that sets no marks. Its numbers are above after.
+func InMemory(after uint64) *Counter { return &Counter{last: after, covered: math.MaxUint64} }
 
 func (c *Counter) key(n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, len(c.prefix)+8), c.prefix...), n)

@@ -45,7 +45,7 @@ func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
 		}
 		next, action = b.transition(st)
 	}
-	if err := obstacleOf(action); err != nil {
+	if err := obstacleOf(action); err != nil && (st.Kind == parse.Define || st.Is(parse.StandsAlone) || !b.tx.postponesRefusal(action)) {
 		return err
 	}
 	b.tx.mode = next

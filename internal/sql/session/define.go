@@ -82,8 +82,16 @@ func (h *definitionHost) MadeIn(ctx *sql.Context, database string, definer catal
 	return ""
 }
 
-// Open makes the database the transaction's main one.
 func (h *definitionHost) Open(ctx *sql.Context, name string) (*storage.Database, error) {
+	d, err := h.Enter(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return d, h.tx.refuseWrite(d)
+}
+
+// Enter makes the database the transaction's main one.
+func (h *definitionHost) Enter(ctx *sql.Context, name string) (*storage.Database, error) {
 	d, err := h.Look(ctx, name)
 	if err != nil {
 		return nil, err

@@ -45,6 +45,9 @@ func (tx *txnManager) admitWriter() error {
 	switch run := tx.run; {
 	case run.request.Statement.Is(parse.Writes | parse.Calls):
 		_, action := tx.mode.On(txnmode.Write)
+		if tx.postponesRefusal(action) {
+			return nil
+		}
 		return obstacleOf(action)
 	case run.replaying:
 		return run.fail(errDiverged)

@@ -43,6 +43,9 @@ func (tx *transaction) heldBytes() (bytes int64) {
 	if tx.main != nil {
 		bytes = tx.main.HeldBytes()
 	}
+	if tx.temporary != nil {
+		bytes += tx.temporary.HeldBytes()
+	}
 	if len(tx.savepoints) == 0 {
 		return bytes
 	}
@@ -50,7 +53,7 @@ func (tx *transaction) heldBytes() (bytes int64) {
 	if last.point.in != nil {
 		bytes += last.point.in.PinnedBytes(last.point.at)
 	}
-	return bytes + last.earlierBytes + savepointBytes*int64(len(tx.savepoints))
+	return bytes + last.point.temporary.PinnedBytes() + last.earlierBytes + savepointBytes*int64(len(tx.savepoints))
 }
 
 func (m *memoryAccount) keepPrepared(ctx context.Context, bytes int64) error {

@@ -101,6 +101,7 @@ func (s *Session) addParts(busy *busyParts) {
 	s.hotRows = place(&busy.hotRows, hotRowPolicy{core: c})
 	s.tx = place(&busy.tx, txnManager{core: c, meter: s.meter, hotRows: s.hotRows})
 	s.tx.onGrowth = s.tx.afford
+	s.tx.assign = s.assign
 	s.retrier = place(&busy.retrier, retrier{core: c, meter: s.meter, tx: s.tx, runAgain: s.runAgain})
 	s.parser = place(&busy.parser, planner.Parser{Cache: s.engine.plans, Process: s.process, Vars: s.vars, Memory: s.memory.Account})
 	s.databases = place(&busy.databases, locator{core: c, tx: s.tx})

@@ -44,7 +44,7 @@ func (s *Session) readsFromReplicas() bool {
 func (r *router) staysWithOwner() bool {
 	s := r.local
 	return s.tx.main != nil || r.inRemoteTransaction() || r.remote.holdsLocks() || s.locks.HoldsTables() || s.locks.KeepsOthers() ||
-		s.dumping() || s.Staging() || s.pin != feed.Unpinned
+		s.dumping() || s.Staging() || s.pin != feed.Unpinned || s.vars.Temporary != nil
 }
 
 // needsOneSnapshot reports whether the transaction of the next query will neither write, nor ask about later commits.

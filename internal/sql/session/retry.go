@@ -153,6 +153,7 @@ func (r *retrier) restart(ctx context.Context, from *retryPoint, conflict error)
 	from.tries++
 	r.rewind(from)
 	tx, crossed := r.tx, r.run.Has(rerun.Crossed)
+	tx.temporary = nil
 	if crossed { // no statement of the client's is in this transaction, and its variables may go further back than from
 		tx.log.variables, tx.log.variableBytes, tx.log.lost = nil, 0, false
 	}

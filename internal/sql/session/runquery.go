@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // queryRunner runs the statements that have a plan, and the few others that return rows.
@@ -115,6 +116,9 @@ func (r *queryRunner) enter(q *planner.Query, env *expr.Env) error {
 		if err := r.tx.admitWriter(); err != nil {
 			return err
 		}
+	}
+	if r.vars.Temporary != nil && r.tx.mode.ReadOnly() && r.run.statement.Is(parse.LocksForUpdate) && q.LocksStoredRows() {
+		return txn.ErrReadOnly // see postponesRefusal
 	}
 	r.run.phase = executing
 	for _, d := range q.RowSources {

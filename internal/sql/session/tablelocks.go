@@ -85,6 +85,14 @@ func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *st
 		case d != nil && !system.SameName(d.Name(), database):
 			return nil, nil, sqlerr.TwoDatabases.New("LOCK TABLES cannot span databases")
 		}
+		if l.vars.Temporary.Find(database, table) != nil { // which needs no lock
+			if d, err = l.databases.Open(ctx, database); err != nil {
+				return nil, nil, err
+			} else if d.Elsewhere() != nil {
+				return nil, nil, l.tx.needs(d.Elsewhere())
+			}
+			continue
+		}
 		needed := []sql.PrivilegeType{sql.PrivilegeType_Select}
 		if holdsOff {
 			needed = append(needed, sql.PrivilegeType_LockTables)
@@ -224,5 +232,10 @@ func lockError(err error, table string) error {
 
 // UseTable implements storage.Session.
 func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Claim) error {
+	if c.Mode == tablelock.Write && (s.vars.Temporary != nil || s.run.statement.Kind == parse.Define) {
+		if err := s.tx.refuseWrite(d); err != nil {
+			return err
+		}
+	}
 	return s.locks.useTable(ctx, d, c)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/temporary"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/hotrows"
@@ -34,6 +35,7 @@ type transaction struct {
 	auxiliary  []*dbTxn
 	pastReads  []*past.Reader // of what the statement reads AS OF a time
 	savepoints []*savepoint   // never changed in place, so that a statement can keep those that it began with
+	temporary  *temporary.Work
 
 	// schemas has the stamp of each schema that was read before there was a main transaction, by the
 	// database's folded name. It is never changed in place. See schemareads.go.
@@ -66,8 +68,9 @@ func (t *dbTxn) Abort() {
 
 // rollbackPoint is a point to roll back to. Its zero value is the beginning of the transaction.
 type rollbackPoint struct {
-	in *dbTxn
-	at txn.Savepoint
+	in        *dbTxn
+	at        txn.Savepoint
+	temporary *temporary.Savepoint
 }
 
 // savepointBytes allows for a savepoint, with its name.
@@ -98,17 +101,18 @@ func (tx *transaction) endPastReads(kept int) {
 }
 
 func (tx *transaction) wrote() bool {
-	return tx.main != nil && tx.main.Wrote() || slices.ContainsFunc(tx.auxiliary, (*dbTxn).Wrote)
+	return tx.main != nil && tx.main.Wrote() || slices.ContainsFunc(tx.auxiliary, (*dbTxn).Wrote) || tx.temporary.Wrote()
 }
 
 func (tx *transaction) currentPoint() rollbackPoint {
 	if tx.main == nil {
 		return rollbackPoint{}
 	}
-	return rollbackPoint{tx.main, tx.main.Savepoint()}
+	return rollbackPoint{tx.main, tx.main.Savepoint(), tx.temporary.Savepoint()}
 }
 
 func (tx *transaction) rollbackTo(point rollbackPoint) {
+	tx.temporary.RollbackTo(point.temporary)
 	switch {
 	case tx.main == nil:
 	case tx.main == point.in:
@@ -156,7 +160,7 @@ func (tx *transaction) setSavepoint(name string) {
 	added := &savepoint{name: strings.Clone(name), point: tx.currentPoint()} // name may be part of a long statement
 	tx.savepoints = append(others, added)
 	for i, later := range tx.savepoints[1:] {
-		added.earlierBytes += tx.savepoints[i].point.at.BytesNotIn(later.point.at)
+		added.earlierBytes += tx.savepoints[i].point.at.BytesNotIn(later.point.at) + tx.savepoints[i].point.temporary.BytesNotIn(later.point.temporary)
 	}
 }
 

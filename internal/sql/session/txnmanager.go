@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/hotrows"
 )
@@ -37,6 +38,8 @@ type txnManager struct {
 	handover     handoverHold
 	// onGrowth is afford, bound once and not for each transaction.
 	onGrowth func(context.Context, int64) error
+	// assign is Session.assign.
+	assign func(variable.Name, variable.Value) error
 	// permit is lockset.Set.Pin, or nil outside a cluster.
 	permit func(context.Context) (txn.Permit, error)
 
@@ -53,7 +56,8 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 			return reader.Txn, nil
 		}
 	}
-	if forRows && d.Elsewhere() == nil && tx.run.statement.Is(parse.Writes) { // its commit would be refused anyway, but MySQL refuses the statement
+	// Its commit would be refused anyway, but MySQL refuses the statement. For the exceptions, see refuseWrite.
+	if st := tx.run.statement; forRows && d.Elsewhere() == nil && st.Is(parse.Writes) && st.Kind != parse.Define && tx.vars.Temporary == nil {
 		if err := tx.modes.CheckWritable(d); err != nil {
 			return nil, err
 		}
@@ -213,6 +217,8 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 	var commit base.Commit
 	if pending != nil {
 		commit, err = pending.Commit(tx.process.Context(), tx.main.Txn)
+	} else if tx.temporary != nil && !tx.mode.Open() && !tx.main.Wrote() { // it need not wait for commits that it has not read
+		err = tx.main.ConfirmReads(tx.process.Context())
 	} else {
 		commit, err = tx.main.Commit(tx.process.Context())
 	}
@@ -220,6 +226,9 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 	if err == nil && commit.Seq != 0 {
 		tx.lastCommit, tx.replayFailed, tx.callRestarts = commit, false, 0
 		tx.engine.counts.commits.Add(1)
+	}
+	if err == nil && tx.temporary != nil {
+		return tx.commitTemporary(pending != nil)
 	}
 	return err
 }
@@ -313,5 +322,8 @@ func (tx *txnManager) databaseIsGone() bool {
 
 // Txn implements storage.Session.
 func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
+	if d.IsTemporary() {
+		return s.tx.onTemporary(d)
+	}
 	return s.tx.on(d, s.run.usesRows())
 }

@@ -123,7 +123,7 @@ func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
 	if err := t.db.replaceTable(ctx, t.Table, a.To); err != nil {
 		return err
 	}
-	if a.To.DroppedColumns() > t.Table.DroppedColumns() {
+	if a.To.DroppedColumns() > t.Table.DroppedColumns() && t.db.private == nil {
 		t.db.stripAfter(stripDelay)
 	}
 	if err := t.db.followRenamedColumns(ctx, t.entry, a.To); err != nil {

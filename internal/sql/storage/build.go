@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -75,6 +76,9 @@ func (b *build) run(ctx *sql.Context, tx *txn.Txn) error {
 
 // whileStoreAnswers puts tx's StoreTimeout on work that waits for the store outside tx, as a job does.
 func (d *Database) whileStoreAnswers(statement *sql.Context, tx *txn.Txn, work func(*sql.Context) error) error {
+	if d.private != nil {
+		return work(statement)
+	}
 	return txn.WhileStoreAnswers(statement, d.m.DB(), tx.StoreTimeout(), func(ctx context.Context) error { return work(statement.WithContext(ctx)) })
 }
 
@@ -110,6 +114,9 @@ func (b *build) fill(ctx *sql.Context, tx *txn.Txn) error {
 }
 
 func (b *build) chooseMethod(ctx context.Context) (inline, sorted bool, _ error) {
+	if b.db.private != nil {
+		return true, false, nil
+	}
 	view := b.db.m.Begin(txn.Options{ReadOnly: true})
 	defer view.Abort()
 	t, span := &b.db.jobs.tuning, b.from.primary.span()
@@ -226,7 +233,7 @@ func (b *build) runInline(ctx *sql.Context, tx *txn.Txn, ids []catalog.ID) error
 		if err := b.derive(d, kv.Write{Key: key, Value: value}, rows); err != nil {
 			return err
 		}
-		return job.Insert(ctx, tx, entries)
+		return cmp.Or(ctx.Err(), job.Insert(ctx, tx, entries))
 	})
 	b.rows = rows
 	return b.explain(ctx, err)

@@ -95,6 +95,9 @@ func (d *Database) newKeyspace(ctx context.Context, tx *txn.Txn, prefix func(cat
 // makeReadable is for a span that has never had a key. If it falls where a corrupt page is, the engine cannot know
 // that until it has been cleared. That is committed at once, and not by tx, because a build fills its index before tx commits.
 func (d *Database) makeReadable(ctx context.Context, tx *txn.Txn, span kv.Span) error {
+	if d.private != nil {
+		return nil
+	}
 	view := d.m.Begin(txn.Options{ReadOnly: true, StoreTimeout: tx.StoreTimeout()})
 	err := each(view.Scan(ctx, span, kv.Ascending, txn.Access{}), func([]byte, kv.Value) error { return errStop })
 	view.Abort()

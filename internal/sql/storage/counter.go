@@ -20,6 +20,8 @@ import (
 func (d *Database) counter(ctx context.Context, def catalog.Counter) (*sequence.Counter, error) {
 	if d.elsewhere != nil {
 		return nil, d.elsewhere
+	} else if d.private != nil {
+		return d.private.counter(def), nil
 	} else if d.OnReplica() { // counters are in the owner's memory
 		return nil, &base.Elsewhere{DB: d.ID()}
 	}
@@ -65,7 +67,9 @@ func (d *Database) newID(ctx context.Context, tx *txn.Txn) (catalog.ID, error) {
 
 func (d *Database) newCounter(ctx context.Context, tx *txn.Txn, after uint64) (catalog.Counter, error) {
 	id, err := d.newKeyspace(ctx, tx, catalog.ID.MarkPrefix)
-	if err == nil {
+	if d.private != nil {
+		id |= temporaryCounters
+	} else if err == nil {
 		err = sequence.Create(ctx, tx, id.MarkPrefix())
 	}
 	return catalog.Counter{ID: id, After: after}, err

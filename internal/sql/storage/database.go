@@ -81,9 +81,10 @@ type Session interface {
 
 // Database is one database, shared by all sessions.
 type Database struct {
-	name   string
-	m      *txn.Manager
-	isPast bool // it is a view for AS OF
+	name    string
+	m       *txn.Manager
+	isPast  bool          // it is a view for AS OF
+	private *privateState // in place of m, for a temporary table
 
 	TableLocks tablelock.Manager
 
@@ -181,7 +182,12 @@ func session(ctx *sql.Context) Session {
 	return s
 }
 
-func (d *Database) txn(ctx *sql.Context) (*txn.Txn, error) { return session(ctx).Txn(ctx, d) }
+func (d *Database) txn(ctx *sql.Context) (*txn.Txn, error) {
+	if d.private != nil && d.private.defining != nil {
+		return d.private.defining, nil
+	}
+	return session(ctx).Txn(ctx, d)
+}
 
 // SchemaVersion identifies the schema that the session's transaction sees. A
 // plan may be used again under the version that it was made under.

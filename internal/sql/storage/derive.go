@@ -112,7 +112,7 @@ func (d derivation) emitRow(l *layout, r sql.Row, locator []byte, held []base.Bl
 	if e.Value, err = l.format.Encode(d.ctx, r, held, d.uploader); err != nil {
 		return err
 	}
-	if err := e.Check(); err != nil {
+	if err := e.Check(); err != nil && !row.KeepsInRow(d.uploader) {
 		return err
 	}
 	d.emit(e)
@@ -217,7 +217,23 @@ func (b *build) explainDuplicate(ctx *sql.Context, e job.Entry) error {
 			return ix.duplicate(ctx, r)
 		}
 	}
-	return ix.duplicateOf(ctx, e.Write, BlobSource(b.db.m.DB().ReadBlob))
+	return ix.duplicateOf(ctx, e.Write, b.db.blobs())
+}
+
+// blobs reads large values outside any transaction. A temporary table has none.
+func (d *Database) blobs() BlobSource {
+	if d.private != nil {
+		return nil
+	}
+	return d.m.DB().ReadBlob
+}
+
+// latest reads a row for a build, whose own transaction may not see it.
+func (d *Database) latest(ctx *sql.Context, key []byte) (kv.Value, error) {
+	if d.private != nil {
+		return d.get(ctx, key)
+	}
+	return d.peek(ctx, key)
 }
 
 // rowOfEntry returns the row that an entry was made from, or nil if that has changed or cannot be found.
@@ -226,16 +242,11 @@ func (b *build) rowOfEntry(ctx *sql.Context, ix *index, e job.Entry) (r sql.Row)
 	if err != nil {
 		return nil
 	}
-	latest, err := b.db.m.DB().Latest()
-	if err != nil {
-		return nil
-	}
-	defer latest.Close()
-	stored, err := latest.Get(ctx, slices.Concat(b.from.primary.prefix, locator))
+	stored, err := b.db.latest(ctx, slices.Concat(b.from.primary.prefix, locator))
 	if err != nil || !stored.Exists() {
 		return nil
 	}
-	blobs := BlobSource(b.db.m.DB().ReadBlob)
+	blobs := b.db.blobs()
 	if b.reshaper == nil {
 		r, err = b.to.decodeWhole(ctx, nil, stored, blobs)
 	} else if r, err = b.reshaper.reshape(ctx, stored, 0, blobs); err == nil {

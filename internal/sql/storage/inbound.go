@@ -88,7 +88,7 @@ func (d *Database) RefuseWhileMovingIn(ctx *sql.Context) error {
 
 // refuseWhileMovingIn asks only until a table has once been open, since an import begins only where there is no table.
 func (t *Table) refuseWhileMovingIn(ctx *sql.Context) error {
-	if t.takesWrites.Load() || isImporter(ctx) {
+	if t.takesWrites.Load() || t.db.private != nil || isImporter(ctx) {
 		return nil
 	}
 	err := t.db.RefuseWhileMovingIn(ctx)

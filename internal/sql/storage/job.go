@@ -182,6 +182,8 @@ func (d *Database) discard(ctx *sql.Context, from, to *catalog.Table) error {
 	tx, err := d.txn(ctx)
 	if err != nil {
 		return err
+	} else if d.private != nil {
+		return clearIndexes(ctx, tx, job.Indexes)
 	}
 	id, err := d.newID(ctx, tx)
 	if err != nil {

@@ -34,8 +34,8 @@ func choosePadding(t *catalog.Table, ix *catalog.Index) { ix.Padded = hasPartOf(
 // so that one which an older build began is not resumed with other keys. Only tests run at the cluster
 // versions that choose an older format, which is how they come by such indexes.
 func (d *Database) chooseWeights(t *catalog.Table) {
-	counts := d.m != nil && d.m.Source().Active(version.CountedPrefixes) // first, as it implies the other
-	active := d.m != nil && d.m.Source().Active(version.WholeStrings)
+	counts := d.writesFormatsOf(version.CountedPrefixes) // first, as it implies the other
+	active := d.writesFormatsOf(version.WholeStrings)
 	for i := range t.Indexes {
 		if ix := &t.Indexes[i]; ix.ID == 0 {
 			ix.WholeStrings = active && hasPartOf(t, ix, sortkey.HasWholeStringKeys)

@@ -72,6 +72,9 @@ func (t *Table) open(ctx *sql.Context, mode tablelock.Mode) (*txn.Txn, error) {
 }
 
 func (t *Table) use(ctx *sql.Context, mode tablelock.Mode) error {
+	if t.db.private != nil {
+		return nil
+	}
 	return ctx.Session.(Session).UseTable(ctx, t.db, tablelock.Claim{Table: catalog.Fold(t.layout.def.Name), Mode: mode})
 }
 

@@ -49,7 +49,11 @@ func stampFor(t *catalog.Table, finalised bool) int {
 }
 
 // isFinalised reports whether the previous release is gone for good. It is false in a stand-in, which has no rows.
-func (d *Database) isFinalised() bool { return d.m != nil && d.m.Source().Active(version.Release030) }
+func (d *Database) isFinalised() bool { return d.writesFormatsOf(version.Release030) }
+
+func (d *Database) writesFormatsOf(v version.Cluster) bool {
+	return d.private != nil || d.m != nil && d.m.Source().Active(v)
+}
 
 // neededStamp returns the earliest expression version at which a table is not stale.
 func (l *layout) neededStamp() int {

@@ -116,6 +116,8 @@ func (s statistics) size(env *expr.Env, ix *index) *indexSize {
 	cached := &ix.statistics.size
 	switch old := cached.Load(); {
 	case old.fresh():
+	case s.table.db.private != nil: // all its keys are in its transaction, and count as uncommitted
+		return &indexSize{}
 	case s.table.db.outline != nil:
 		outline := s.table.db.outline.Tables[s.table.Table.Name]
 		return &indexSize{rows: float64(outline.Rows), bytes: float64(outline.Bytes)}
@@ -133,11 +135,11 @@ func (s statistics) size(env *expr.Env, ix *index) *indexSize {
 // uncommitted counts the session's own writes in a span, if they are so many as to matter.
 func (s statistics) uncommitted(env *expr.Env, span kv.Span) float64 {
 	const negligibleBytes = 16 << 10
-	if s.table.db.m == nil {
+	if s.table.db.outline != nil {
 		return 0
 	}
 	tx, err := s.table.db.txn(env.Ctx)
-	if err != nil || tx.WrittenBytes() < negligibleBytes {
+	if err != nil || tx.WrittenBytes() < negligibleBytes && !tx.IsPrivate() {
 		return 0
 	}
 	return float64(tx.CountWrites(span))
@@ -177,7 +179,7 @@ func (s statistics) rowsIn(ctx context.Context, env *expr.Env, planned *plan.Ind
 			rows, err = countKeys(ctx, snap, span)
 			return err
 		})
-		if !ok {
+		if !ok && s.table.db.private == nil {
 			rows, known = s.Rows(env)/guessedRowsPerKey, false
 		}
 		return rows + s.uncommitted(env, span)

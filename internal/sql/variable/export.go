@@ -13,6 +13,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlmode"
+	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 // changes tells which variables another node has yet to hear of.
@@ -51,6 +52,9 @@ type portable struct {
 	Value            any
 	AsText           bool // Value is as a client would get it, except that a DECIMAL has all its places
 	ExactMode        bool // an sql_mode is not from release 0.2.0: see compat.go
+
+	Temporary bool // it is TemporaryTables, which needs version.Release030
+	Tables    []storage.TemporaryUpdate
 }
 
 var sqlModeName = System(sql.SqlModeSessionVar)
@@ -101,6 +105,9 @@ func (s *Set) Export() []byte {
 }
 
 func (s *Set) portable(x Name) portable {
+	if x.temporary {
+		return portable{Temporary: true, Tables: s.Temporary.Export(s.changes.told == 0)}
+	}
 	p := portable{Name: x.name, System: x.system, Prepared: x.prepared, ExactMode: x == sqlModeName}
 	if x.prepared {
 		if st := s.prepared[x.name]; st != nil {
@@ -158,6 +165,13 @@ func (s *Set) Import(ctx context.Context, data []byte) error {
 }
 
 func (s *Set) importOne(ctx context.Context, p portable) (err error) {
+	if p.Temporary {
+		tables, err := s.Temporary.Import(ctx, p.Tables)
+		if err != nil {
+			return err
+		}
+		return s.Put(TemporaryTables, Value{v: tables})
+	}
 	x := Name{name: p.Name, system: p.System, prepared: p.Prepared}
 	if x.prepared {
 		var st *parse.Statement

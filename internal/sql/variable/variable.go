@@ -21,6 +21,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqlmode"
+	"github.com/varvedb/varve/internal/sql/temporary"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -39,6 +40,8 @@ type Config struct {
 // Set is the variables of one session. It is for that session's goroutine.
 type Set struct {
 	Settings
+	// Temporary is the value of the variable TemporaryTables.
+	Temporary *temporary.Tables
 
 	base     *sql.BaseSession
 	ctx      *sql.Context
@@ -74,10 +77,14 @@ func (s *Set) Start(collation sql.CollationID) {
 
 // Name names a user variable, a system variable or a prepared statement.
 type Name struct {
-	name     string
-	system   bool
-	prepared bool // it is the name of a statement
+	name      string
+	system    bool
+	prepared  bool // it is the name of a statement
+	temporary bool
 }
+
+// TemporaryTables names a variable that no statement can, whose value is a *temporary.Tables.
+var TemporaryTables = Name{temporary: true}
 
 // User returns the name of a user variable, which is given without its @.
 func User(name string) Name { return Name{name: strings.ToLower(name)} }
@@ -105,7 +112,9 @@ func (v Value) Bytes() int64 { return expr.ValueBytes(v.v) }
 
 // Get returns a variable's value.
 func (s *Set) Get(x Name) (current Value) {
-	if !x.system {
+	if x.temporary {
+		current.v = s.Temporary
+	} else if !x.system {
 		current.t, current.v, _ = s.base.GetUserVariable(s.ctx, x.name)
 	} else if current.v = s.Shown(x.name); current.v == nil {
 		current.v, _ = s.GetSystem(s.ctx, x.name)
@@ -130,6 +139,10 @@ func (s *Set) Put(x Name, to Value) (err error) {
 		to.v = strings.Clone(v)
 	case []byte:
 		to.v = bytes.Clone(v)
+	case *temporary.Tables:
+		s.Temporary = v
+		s.charge(x, v.Bytes())
+		return nil
 	}
 	if !x.system {
 		s.charge(x, expr.ValueBytes(to.v))

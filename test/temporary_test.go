@@ -1,0 +1,45 @@
+package test
+
+import (
+	"database/sql"
+	"fmt"
+	"testing"
+
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+)
+
+func TestTemporaryTablesOutliveMovesAndTheirDatabasesOwner(t *testing.T) {
+	c := startCluster(t)
+	admin := clustertest.Connect(t, c.members["node1"].mysql, "")
+	execute(t, admin, "CREATE DATABASE shop")
+	conn, err := admin.Conn(t.Context())
+	c.must(err)
+	defer conn.Close()
+	execute(t, conn, "USE shop; CREATE TEMPORARY TABLE x (id INT AUTO_INCREMENT PRIMARY KEY, n INT, KEY (n))")
+
+	rounds := 0
+	addRow := func() {
+		execute(t, conn, "INSERT INTO x (n) VALUES (0), (-1); BEGIN; DELETE FROM x WHERE n < 0; UPDATE x SET n = n + 1; COMMIT")
+		rounds++
+		var got sql.NullString
+		c.must(conn.QueryRowContext(t.Context(), "SELECT CONCAT_WS(' ', COUNT(*), SUM(n), MAX(id)) FROM x WHERE n > -9").Scan(&got))
+		if want := fmt.Sprint(rounds, rounds*(rounds+1)/2, 2*rounds-1); got.String != want {
+			t.Fatalf("round %d: got %s, want %s", rounds, got.String, want)
+		}
+	}
+	for _, owner := range []string{"node2", "node1", "node3", "node2"} {
+		execute(t, admin, "CALL varve.move('shop', '"+owner+"')")
+		addRow()
+	}
+
+	execute(t, conn, "BEGIN; DELETE FROM x")
+	c.members["node2"].Kill()
+	if _, err := conn.ExecContext(t.Context(), "COMMIT"); err == nil {
+		t.Fatal("a transaction on a dead node committed")
+	}
+	c.await("another node serves the database", func() bool {
+		_, err := conn.ExecContext(t.Context(), "SELECT 1 FROM x")
+		return err == nil
+	})
+	addRow()
+}
