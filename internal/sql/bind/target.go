@@ -31,7 +31,7 @@ var (
 type target struct {
 	*plan.Target
 	found *source // its mention in the statement
-	row   *source // names the columns of Row. It is nil for a DELETE.
+	row   *source // names the columns of Row. It is nil for a DELETE without RETURNING.
 }
 
 // target makes a table of the statement one that it writes, with some privileges.
@@ -52,12 +52,16 @@ func (b *binder) target(found *source, kind plan.WriteKind, privileges ...sql.Pr
 	if kind == plan.Delete || kind == plan.Truncate {
 		return t
 	}
-	t.Row, t.row = b.rowOf(found)
-	b.sources = append(b.sources, t.row)
+	b.nameRow(t)
 	for i := range table.Schema().Columns {
 		t.Defaults = append(t.Defaults, onRow(must(table.Default(b.ctx, i)), t.Row))
 	}
 	return t
+}
+
+func (b *binder) nameRow(t *target) {
+	t.Row, t.row = b.rowOf(t.found)
+	b.sources = append(b.sources, t.row)
 }
 
 // namedTarget is for the statements that do not scan their table. No common table expression hides it.
@@ -192,7 +196,7 @@ func (b *binder) defaultOf(s *scope, name *sqlparser.ColName) expr.Expr {
 	return &expr.Literal{T: c.T}
 }
 
-// returning binds RETURNING, which sees each row as it was written.
+// returning binds RETURNING, which sees each row as it was written or deleted.
 func (b *binder) returning(outer *scope, w *plan.Write, t *target, list sqlparser.SelectExprs) {
 	if len(list) == 0 {
 		return

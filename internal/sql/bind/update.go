@@ -45,10 +45,10 @@ func (b *binder) update(top *scope, ast *sqlparser.Update) {
 		}
 	}
 	refuseMovingTwice(w.Targets)
-	if tellsValues(ast) {
-		for _, t := range targets {
-			t.found.scan.Access.Explicit = true
-		}
+	tells := tellsValues(ast)
+	for _, t := range targets {
+		t.found.scan.Access.Explicit = tells
+		b.returningFound(outer, w, t, ast.Returning)
 	}
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
 	b.out.Root = outer.defineCTEs(w)
@@ -97,6 +97,25 @@ func (b *binder) findRows(w *plan.Write, t *target) {
 	w.Targets = append(w.Targets, t.Target)
 }
 
+// returningFound binds the RETURNING of an UPDATE or a DELETE, which makes that a locking read too: see tellsValues.
+func (b *binder) returningFound(outer *scope, w *plan.Write, t *target, list sqlparser.SelectExprs) {
+	if len(list) == 0 {
+		return
+	} else if len(w.Targets) > 1 {
+		refuse("RETURNING is not supported in a statement that changes several tables")
+	}
+	t.found.scan.Access.Explicit = true
+	if t.row == nil {
+		b.nameRow(t)
+	}
+	b.returning(outer, w, t, list)
+	for _, c := range t.row.columns {
+		if c.table == nil && slices.ContainsFunc(w.Returning, func(a plan.Assignment) bool { return plan.Reads(a.Value).Has(c.ID) }) {
+			refuse("RETURNING cannot read column '%s', which view '%s' computes. Name its table", c.name, t.found.table)
+		}
+	}
+}
+
 func (b *binder) chooseRows(s *scope, node plan.Node, where *sqlparser.Where, order sqlparser.OrderBy, limit *sqlparser.Limit) plan.Node {
 	node = b.where(s, node, where)
 	s.block.clause = inOrderBy
@@ -112,16 +131,17 @@ func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 	if len(ast.Targets) > 0 {
 		targets = deleteTargets(visible, ast.Targets)
 	}
-	var parents []*target // go last, so that their children in the same statement are no obstacle
+	var others, parents []*target // parents go last, so that their children in the same statement are no obstacle
 	for _, found := range targets {
 		if t := b.target(found, plan.Delete, sql.PrivilegeType_Delete); t.Table.Referenced() {
 			parents = append(parents, t)
 		} else {
-			b.findRows(w, t)
+			others = append(others, t)
 		}
 	}
-	for _, t := range parents {
+	for _, t := range append(others, parents...) {
 		b.findRows(w, t)
+		b.returningFound(outer, w, t, ast.Returning)
 	}
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
 	if limit, ok := w.Input.(*plan.Limit); ok && ast.Limit != nil && limit.Offset == nil && len(w.Targets) == 1 && must(w.Targets[0].Table.CascadesToItself(b.ctx)) {

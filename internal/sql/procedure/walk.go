@@ -90,6 +90,12 @@ func MayReturnRows(ast sqlparser.Statement) bool {
 	switch ast := ast.(type) {
 	case sqlparser.SelectStatement:
 		return ast.GetInto() == nil
+	case *sqlparser.Insert:
+		return len(ast.Returning) > 0
+	case *sqlparser.Update:
+		return len(ast.Returning) > 0
+	case *sqlparser.Delete:
+		return len(ast.Returning) > 0
 	case *sqlparser.Execute, *sqlparser.Explain, *sqlparser.Analyze, *sqlparser.Show, *parse.Show, *parse.Maintain:
 		return true
 	}

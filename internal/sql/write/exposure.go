@@ -33,11 +33,11 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 		return slices.ContainsFunc(t.Set, func(set plan.Set) bool { return set.Ordinal == ordinal })
 	}
 	generated := slices.ContainsFunc(schema.Columns, func(c plan.TableColumn) bool { return c.Generated != "" })
-	if n.Kind == plan.Replace || t.Triggers != nil || len(n.Returning) > 0 || generated ||
+	if n.Kind == plan.Replace || t.Triggers != nil || generated ||
 		len(schema.Indexes) > 0 && slices.ContainsFunc(schema.Indexes[0].Parts, assigns) {
 		return exposure{}
 	}
-	var read plan.ColumnSet
+	read := returned(n)
 	var assigned txn.Parts
 	for _, set := range t.Set {
 		value := set.Value
@@ -69,6 +69,13 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 		}
 	}
 	return x
+}
+
+func returned(n *plan.Write) (columns plan.ColumnSet) {
+	for _, c := range n.Returning {
+		columns = columns.Union(plan.Reads(c.Value))
+	}
+	return columns
 }
 
 // commutingPart returns the column of an increment, unless its sum is inexact, or another table's assignments could read it.

@@ -182,10 +182,7 @@ func (e *edit) applyInsert(p *pending) error {
 	}
 	e.run.inserted++
 	e.noteInsertID(values, drawn)
-	if err := e.fireAfter(plan.Insert, nil, values); err != nil {
-		return err
-	}
-	return e.returning(values)
+	return e.finish(plan.Insert, nil, values)
 }
 
 // fireBeforeInsert shows the triggers 0 for an AUTO_INCREMENT value that is yet to be drawn.
@@ -251,12 +248,17 @@ func (e *edit) upsert(p *pending, existing plan.StoredRow) error {
 		return err
 	}
 	e.noteInsertID(values, false)
-	return e.returning(values)
+	return nil
 }
 
-func (e *edit) returning(values sql.Row) (err error) {
+// finish follows the write of a row, with its AFTER triggers and RETURNING. Either row may be nil.
+func (e *edit) finish(event plan.WriteKind, old, values sql.Row) (err error) {
 	r := e.run
-	if len(r.Returning) == 0 {
+	if err := e.fireAfter(event, old, values); err != nil || len(r.Returning) == 0 {
+		return err
+	} else if r.Kind == plan.Delete {
+		values = old
+	} else if event == plan.Delete { // to make room for a REPLACE
 		return nil
 	}
 	e.show(e.Row, values)

@@ -171,7 +171,7 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 		return err
 	} else if !differs {
 		copy(values, old.Values)
-		return e.fireAfter(plan.Update, old.Values, values)
+		return e.finish(plan.Update, old.Values, values)
 	}
 	if !triggered {
 		e.rows.Stamp(old.Values, values, e.Set)
@@ -186,7 +186,7 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 		e.rows.Incremented(old.Key, e.commuting)
 	}
 	r.changed++
-	return e.fireAfter(plan.Update, old.Values, values)
+	return e.finish(plan.Update, old.Values, values)
 }
 
 // differ compares exactly, so that a change from 'a' to 'A' is one. It fetches large values only if all else is the same.
@@ -265,5 +265,5 @@ func (e *edit) delete(old plan.StoredRow) error {
 		return e.run.skip(err)
 	}
 	e.run.deleted++
-	return e.fireAfter(plan.Delete, old.Values, nil)
+	return e.finish(plan.Delete, old.Values, nil)
 }

@@ -82,7 +82,7 @@ func Compile(n *plan.Write, input Input) *Program {
 	default:
 		p.readsFirst, p.repeatsRows = scans > 1, scans > 1
 		scan, bare := n.Input.(*plan.Scan)
-		p.wholeTable = n.Kind == plan.Delete && bare && readsAll(scan) && first.Triggers == nil && !first.Table.Referenced()
+		p.wholeTable = n.Kind == plan.Delete && bare && readsAll(scan) && first.Triggers == nil && !first.Table.Referenced() && n.Returning == nil
 	}
 	p.readsAhead = !p.stagesInteract() || p.preparesPurely()
 	return p
