@@ -38,6 +38,9 @@ type shownReads struct {
 	reads    []shownRead
 	all      bool // reads is incomplete, so the read set must stand in for it
 	ownWrite bool // see lockedreads.go
+
+	copies   []copyOf // see copied.go
+	usedCopy base.Seq // the last commit whose copy has been used
 }
 
 type shownRead struct {
@@ -119,7 +122,7 @@ func (t *Txn) ConfirmShown(ctx context.Context) error {
 func (t *Txn) confirmShown(ctx context.Context, skipLocked bool) error {
 	visible := t.m.db.Visible()
 	awaited := func(r shownRead) bool { return !skipLocked || !r.locked }
-	var last base.Seq
+	last := t.shown.usedCopy
 	reads := slices.DeleteFunc(t.shown.reads, func(r shownRead) bool {
 		if !awaited(r) {
 			return r.span.IsPoint() && !t.m.recent.lastWrites.mayFollow(r.span.Start, visible)

@@ -10,6 +10,7 @@ func (c *compiler) write(n *plan.Write, below plan.ColumnSet) operator {
 	var input write.Input
 	if n.Input != nil {
 		plan.MarkGuards(n.Input, below)
+		plan.MarkCopies(n)
 		op := c.compile(n.Input, below)
 		input = func(env *expr.Env, yield func() error) error { return op(env.Executor.(*execution), yield) }
 	}

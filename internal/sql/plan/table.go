@@ -177,6 +177,7 @@ type Scan struct {
 	Considered []*Index
 	// Guards are among the conditions of the Filter above it.
 	Guards []Guard
+	Copies Copies
 }
 
 // Constrained reports whether the scan reads less than a whole index.

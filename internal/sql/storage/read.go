@@ -141,6 +141,7 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 	if err != nil {
 		return err
 	}
+	tx.UseCopies(t.layout.place())
 	if r.readsComputed && !t.db.isPast && t.isStale() {
 		return errStale(t.Table)
 	}
@@ -204,13 +205,19 @@ func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield f
 	if r.guarded(tx) != 0 {
 		return r.readGuarded(env, tx, key, yield)
 	}
-	value, err := tx.Get(ctx, key, r.access)
+	var value kv.Value
+	var err error
+	if ix.isPrimary() {
+		value, err = r.getRow(ctx, tx, key)
+	} else {
+		value, err = tx.Get(ctx, key, r.access)
+	}
 	if err == nil && value.Exists() && path.needsRows {
 		entryKey := key
 		key, err = ix.rowKey(key, value)
 		if err == nil {
 			tx.NoteIndexEntry(entryKey, key, r.access)
-			value, err = tx.Get(ctx, key, r.access)
+			value, err = r.getRow(ctx, tx, key)
 		}
 	}
 	if err != nil || !value.Exists() {

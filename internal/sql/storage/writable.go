@@ -125,6 +125,7 @@ func (w *tableWriter) Fetch(key []byte, virtual bool, unused txn.Parts) (plan.St
 	if w.onVirtual {
 		virtual, unused = true, 0
 	}
+	w.tx.UseCopies(w.place())
 	stored, err := w.tx.Get(w.ctx, key, txn.Access{Mode: txn.Update, Unused: unused})
 	if err != nil || !stored.Exists() {
 		return plan.StoredRow{}, err
