@@ -113,7 +113,7 @@ type arrival struct {
 	expendable  bool
 	storeBound  bool
 	recovering  bool // from an outage
-	// siblingPerSecond, unless it is zero, says that this row and another are store-bound, and that the other is overloaded at this rate.
+	// siblingPerSecond, unless it is zero, says that this row is store-bound, and that it or another such is overloaded at this rate.
 	siblingPerSecond float64
 }
 
@@ -134,7 +134,14 @@ func (h *hotRow) admit(now time.Time, a arrival) bool {
 	if full || h.refusal == nil && a.watched() {
 		h.lastLong = now
 	}
-	return !full || !a.expendable
+	return !a.expendable || !full && !h.tooSoonLocked(now, a)
+}
+
+// tooSoonLocked keeps the last place in a store-bound queue shut for the first half of the holder's wait. At an overloaded
+// row somebody else will take it in time, and wait less. That is no sign of an overload, so it does not prolong shedding.
+func (h *hotRow) tooSoonLocked(now time.Time, a arrival) bool {
+	turnsWaited := now.Sub(a.StoreWait).Seconds() * a.siblingPerSecond
+	return h.refusal != nil && a.siblingPerSecond > 0 && turnsWaited < 0.5 && a.Waiters+1 >= h.limitLocked(a)
 }
 
 // decideLocked begins shedding on the row's own evidence or a sibling's, and ends what rested on a sibling's.

@@ -44,3 +44,45 @@ func TestRetriesLeaveAHotRowMostOfItsRate(t *testing.T) {
 		t.Errorf("the row took %.0f transactions a second, and turned %d away", rate, refused)
 	}
 }
+
+func TestAStoreBoundRowIsJudgedBeforeItsQueueIsLongAndThenKeepsOneWaiter(t *testing.T) {
+	const arrivalsPerSecond, turnsPerSecond, connections = 14, 10, 30
+	var (
+		h                        hotRow
+		queue                    lock.Queue
+		atFirstRefusal, mostLate int
+	)
+	began := time.Now()
+	for i := range 20 * arrivalsPerSecond {
+		if i*turnsPerSecond/arrivalsPerSecond > queue.Turns {
+			queue.Waiters, queue.Turns = max(queue.Waiters-1, 0), queue.Turns+1
+		}
+		queue.AllWaiters = queue.Waiters
+		now := began.Add(time.Duration(i) * time.Second / arrivalsPerSecond)
+		if h.admit(now, arrival{Queue: queue, gap: longGap, connections: connections, expendable: true, storeBound: true}) {
+			queue.Waiters++
+		} else if atFirstRefusal == 0 {
+			atFirstRefusal = queue.Waiters
+		}
+		if i > 10*arrivalsPerSecond {
+			mostLate = max(mostLate, queue.Waiters)
+		}
+	}
+	if atFirstRefusal != minStandingWaiters || mostLate != 1 {
+		t.Errorf("shedding began at %d waiters, and kept up to %d", atFirstRefusal, mostLate)
+	}
+}
+
+func TestTheLastPlaceAtAStoreBoundRowOpensHalfwayThroughTheHoldersWait(t *testing.T) {
+	for waited, want := range map[time.Duration]bool{40 * time.Millisecond: false, 60 * time.Millisecond: true} {
+		var h hotRow
+		now := time.Now()
+		a := arrival{Queue: lock.Queue{StoreWait: now.Add(-waited)}, gap: longGap, connections: 100, expendable: true, storeBound: true}
+		if !h.admit(now, a) {
+			t.Errorf("%v into the wait, an arrival was refused though no row is overloaded", waited)
+		}
+		if a.siblingPerSecond = 10; h.admit(now, a) != want {
+			t.Errorf("%v into the wait, admitted: %v", waited, !want)
+		}
+	}
+}
