@@ -34,14 +34,6 @@ func refuseByFirstWords(tokens []Token) error {
 // refuseUnbuilt refuses what the grammar has, and nothing can run.
 func (g *grammar) refuseUnbuilt(ast sqlparser.Statement) {
 	switch ast := WithoutHints(ast).(type) {
-	case *sqlparser.Update:
-		if ast.Returning != nil {
-			g.refuse("UPDATE ... RETURNING is not supported")
-		}
-	case *sqlparser.Delete:
-		if ast.Returning != nil {
-			g.refuse("DELETE ... RETURNING is not supported")
-		}
 	case *Maintain:
 		if ast.Operation == "checksum" {
 			g.refuse("CHECKSUM TABLE is not supported; use varve check, or compare the sums of the rows' hashes")
