@@ -35,7 +35,7 @@ Either form needs a new segment format, and so does nothing until an upgrade is 
 - **Readers do not trust that timer.** On a busy machine it is late, so a reader looks at the monotonic clock itself. With no lead, that is skipped.
 - **The lead** is the 92nd percentile of the last 256 segments' waits, and 250 ms at most. That is a first choice, not a tuned one: it must be under the 99th to leave the commits' p99 alone.
 - **It is on** while 50 read-only transactions a second, and one in 200 of all transactions, meet a commit that is not visible. A lead removes the waits that called for it,
-  so what is counted is the reads that *would* have waited. It is off for 2 s after the holder of a row with a queue has waited for the store.
+  so what is counted is the reads that *would* have waited. It is off while [waits that it lengthens](#one-stray-wait-ended-the-lead) are frequent, and for 2 s after.
 
 ## What was nearly wrong
 
@@ -74,8 +74,27 @@ So the tails are noisy. It has not been measured on an idle machine, or at 5,000
 | the same, twice more, with the lead only | 141, 144 | 218, 180 | 26, 7 |
 | `--workload sales`, with the lead only | 141 | 164 | 2 |
 
-The commits' p99 was higher with the lead in all three pairs, and these runs cannot tell that from noise. The 116 is not explained.
-A guess is that one stray wait of a lock's holder ended the lead for 2 s. If so, only a run of such waits should end it.
+The commits' p99 was higher with the lead in all three pairs, and these runs cannot tell that from noise. The 116 was probably what comes next.
+
+## One stray wait ended the lead
+
+The reads' p99 was either under 8 ms or about 80, the latter in four runs of twelve. We took that for a regression, but a trace showed chance. In 49 s of `--sale call`, one edit waited for the store
+while another transaction wanted the same customer. That ended the lead, and exactly the next 2 s had all the run's slow reads, about 1,400. They are 1.9% of a run of 15 s, and one such event in 49 s would spoil a run in three.
+
+One wait says nothing of a row. So a wait is now an **objection** only if the row has been passed on, and an earlier wait has marked it, since it was last free. And it takes six objections in 2 s to end the lead: a row that is bound by the store makes eight or more.
+A count alone would not do, since chance meetings grow with the cube of the rate. A commit under a named lock is an objection too, so one such commit a second no longer costs the readers their lead.
+
+On an idle machine of 32 cores the reads' p99 was then 2.5 to 9.2 ms in all 18 runs of the four cases. The build before, in turn with three of them, had 3.2 and 85 ms, and one starved run.
+
+### Tuning that gained nothing
+
+| tried | result |
+|---|---|
+| The 86th percentile, from 1 ms away, three runs each | The commits' p50 fell by 7 ms. Their p99 did not: 162-171 against 165-169 for packets, and 167-173 against 170-174 when pipelined. Beside packets the reads' p99 rose from 7-9 ms to 9-12. |
+| 1,024 segments in place of 256, in [the model](patches/hot-row-model.patch) | No change on the owner. With replicas, lookups had a p99 of 5.5-8.3 ms against 7.2-9.1, and commits 154-158 against 160-172. But after a bulk load or a slow spell the lead would stay long for 10 s and not 2.5. Not built. |
+
+In the model the commits' p99 is 152 to 155 ms with no lead and no limit on CPU. That is the store's floor, and seven round trips of 1.15 ms take it to about 161.
+Lookups on a replica had a p99 of 13.6 ms, once, on a loaded machine. They run beside blind increments, which never object, so the fix should not have changed them.
 
 ## An attempt to break it
 

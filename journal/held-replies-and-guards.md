@@ -53,3 +53,26 @@ The test of the crossing gives the client's socket a filter that drops data. A f
 ## `LAST_INSERT_ID(n + 1)`
 
 It could skip a crowded row's queue as a blind increment does, though no replay gives the same number. Such an `UPDATE` now locks as `FOR UPDATE` does.
+
+`UPDATE ... RETURNING` and `DELETE ... RETURNING` lock likewise, and wait for the columns that they return. On one row, 20 clients in transactions drew 12 numbers a second by either form, with no errors: that is the bound.
+As autocommit statements, 100 clients drew 787 a second. One function yields the row after any write, which also stopped `INSERT IGNORE` from returning an upsert that it had skipped.
+
+## An increment, and then `INSERT ... SELECT`
+
+The reply to the insert says "one row", whatever the number is. Yet it waited for the last increment, often with the row locked.
+The wait is now put off until something reads the copy. That is sound only if the insert would succeed for every value, so the column must be at least as wide, and no unique key, `CHECK`, foreign key, trigger, default or generated column may see it.
+
+| what brings the wait back | verdict |
+|---|---|
+| A read that meets one of the transaction's own writes, as under `locked`. | Wrong: `WHERE n = 5` through an index tells of the number by finding nothing. |
+| Any later scan, and any read of a new row. | Sound, but an order's lines would wait at their foreign key. |
+| **Any statement that reads or changes a row of the table that has the copy.** | Two calls in `storage`. Further inserts, and foreign keys to the new row, do not wait. |
+
+Under a unique key, as for invoice numbers, success tells that the number was free. To prove that of every state that a crash could leave would take a lookup for each, so it still waits. Send such a transaction whole.
+
+PyMySQL ran closed loops on one row for 6 s, on four cores of a loaded machine. Each number was given once.
+
+| clients | commits/s, before and after | p99 ms |
+|---|---|---|
+| 10 | 31, 107 | 933, 165 |
+| 100 | 72, 696 | 3,106, 236 |

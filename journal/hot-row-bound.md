@@ -100,7 +100,7 @@ The level is stored as a third word in the field that held `on` and `off`. Relea
 | p99 without the 23 hottest rows | **290, 383, 285** | 250 | 164, 163, 157 | |
 | reads' p99 | 109, 118, 110 | 130 | 128, 126, 124 | |
 
-The cooler sales miss their target. Our guess is the rows just under the limit, which keep two waiters; keeping one would refuse more, and there is no room for that under 88%.
+The cooler sales miss their target. Our guess is the rows just under the limit, which keep two waiters; keeping one would refuse more, and there is no room for that under 88%. [The second half of that was wrong](queues-at-store-bound-rows.md).
 
 On a loaded machine, once each:
 
