@@ -81,7 +81,8 @@ func TestTheLastPlaceAtAStoreBoundRowOpensHalfwayThroughTheHoldersWait(t *testin
 		if !h.admit(now, a) {
 			t.Errorf("%v into the wait, an arrival was refused though no row is overloaded", waited)
 		}
-		if a.siblingPerSecond = 10; h.admit(now, a) != want {
+		a.siblingPerSecond = 10
+		if h.admit(now, a) != want {
 			t.Errorf("%v into the wait, admitted: %v", waited, !want)
 		}
 	}
