@@ -340,8 +340,10 @@ A model that had written none of the code made these runs on a busy machine. It 
 | 4847260a, with `commit-returns-early` planted | 7710814 | moving in | 15 | not counted | 50 reports of lost commits, as there should be |
 | a3dc0be0 | 7710815 | moving in | 27 | 21,686 | nothing |
 | a3dc0be0 | 7710805 | replicas and feeds, `-overlap 2` | 13 | 17,788 | nothing |
+| **b3c07aa9** | 7710806 | four feeds, `-overlap 2` | 11 | 31,164 | nothing |
+| **b3c07aa9** | 7710825 | `varve verify` | 17 | 48,313 | nothing |
 
-The checker excused seven reads, under pipelining or provisional reads. The fast runs drew kills, pauses, moves, and stops or isolations. In the last four of them, nodes had 4 GiB.
+The checker excused eleven reads, under pipelining or provisional reads. The fast runs drew kills, pauses, moves, and stops or isolations. In the last four of them, nodes had 4 GiB.
 The hung disk and the cut of the power were [made as before](#how-the-faults-are-made), and not on real hardware.
 
 ### The rate
