@@ -97,6 +97,8 @@ The password is taken from VARVE_ROOT_PASSWORD.`,
 	cmd.Flags().BoolVar(&provisional, "provisional-reads", false, "set varve_durable_reads = 0 in every session, so that no read waits for another transaction's commit")
 	// Off by default, as on a node: see --tls-cert in serve.go.
 	cmd.Flags().BoolVar(&useTLS, "tls", false, "encrypt the connections, to measure what that costs; the certificate is not checked")
+	// It gains nothing, and is off because the main job has no such index. Turn it on to measure one: see journal/search-indexes.md.
+	cmd.Flags().BoolVar(&cfg.FullText, "fulltext", false, "put a FULLTEXT index on the text that a mix's edits change")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON, with its timeline")
 	return cmd
 }

@@ -81,6 +81,8 @@ type Config struct {
 	// Zero is no limit, except for images and sales of a flooded row.
 	Sale  SaleForm
 	Tries int
+	// FullText has a mix index the words of the address, a dozen, all of which each edit replaces.
+	FullText bool
 
 	Workload           Workload
 	Rate               float64 // a second, over all databases; zero is a closed loop

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"strings"
 	"sync/atomic"
 )
 
@@ -87,6 +88,9 @@ func (w *world) pickGallery(random *rand.Rand) int64 { return int64(w.galleryOf.
 // prepareMix adds the mix's own tables to those that every workload has.
 func (r *run) prepareMix(ctx context.Context) error {
 	schema := mixSchema
+	if r.FullText {
+		schema = append([]string{strings.TrimSuffix(schema[0], ")") + ", FULLTEXT (address))"}, schema[1:]...)
+	}
 	if r.Sale == OneCall {
 		schema = append([]string{dropSell, createSell}, schema...)
 	}
