@@ -235,6 +235,9 @@ func (t translator) call(e *sqlparser.FuncExpr) (expr.Expr, error) {
 	if e.Distinct {
 		return nil, sqlerr.Syntax.New("DISTINCT is allowed only in an aggregate function")
 	}
+	if name == parse.MemberOf && len(args) == 2 {
+		return t.build.MemberOf(t.operand(args[0]), t.operand(args[1]))
+	}
 	if back, shifts := map[string]bool{"date_add": false, "adddate": false, "date_sub": true, "subdate": true}[name]; shifts && len(args) == 2 {
 		if interval, ok := args[1].(*sqlparser.IntervalExpr); ok {
 			return t.build.AddInterval(t.operand(args[0]), t.operand(interval.Expr), interval.Unit, back)

@@ -109,6 +109,8 @@ func (t *Table) Keyspaces() (ids []*ID) {
 type Part struct {
 	Column row.ColumnID `json:"column"`
 	Prefix int          `json:"prefix,omitempty"` // in characters; 0 for the whole value
+	// Elements, if it is set, makes the index multi-valued. The column is a JSON array whose elements must fit this type.
+	Elements *Type `json:"elements,omitempty"`
 
 	// Descending is only shown. Keys always ascend, and can be read backwards.
 	Descending bool `json:"descending,omitempty"`
@@ -121,7 +123,12 @@ func (ix *Index) SameKeys(other *Index) bool {
 }
 
 // IsOrdinary reports whether each row has one entry, which is in the order of the parts.
-func (ix *Index) IsOrdinary() bool { return ix.FullText == 0 }
+func (ix *Index) IsOrdinary() bool { return ix.FullText == 0 && ix.ArrayPart() < 0 }
+
+// ArrayPart returns the position of the part that has Elements, or -1.
+func (ix *Index) ArrayPart() int {
+	return slices.IndexFunc(ix.Parts, func(p Part) bool { return p.Elements != nil })
+}
 
 // HasOnlyOrdinaryIndexes reports whether release 0.2.0 could keep up all the indexes.
 func (t *Table) HasOnlyOrdinaryIndexes() bool {

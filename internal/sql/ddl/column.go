@@ -191,7 +191,7 @@ func (e *edit) checkColumns() {
 
 func leadsWithAutoColumn(t *catalog.Table) bool {
 	id := t.Columns[t.AutoColumn()].ID
-	return slices.ContainsFunc(t.Indexes, func(ix catalog.Index) bool { return len(ix.Parts) > 0 && ix.Parts[0].Column == id })
+	return slices.ContainsFunc(t.Indexes, func(ix catalog.Index) bool { return ix.IsOrdinary() && len(ix.Parts) > 0 && ix.Parts[0].Column == id })
 }
 
 // setExtra writes what release 0.1.0 shows as a column's Extra, and the bounds.

@@ -86,7 +86,7 @@ func (e *edit) carryPart(ix *catalog.Index, at int) {
 	if c.ForIndex {
 		c.Name = hiddenName(ix.Name, at)
 		if slices.ContainsFunc(columnsReadBy(c.Generated), e.isRetyped) {
-			c.Type = e.typeOfKey(ix.Name, e.bind(must(bind.ParseExpression(c.Generated))))
+			c.Type = e.typeOfKey(ix.Name, e.bind(must(bind.ParseExpression(c.Generated))), p.Elements != nil)
 		}
 	} else if e.isRetyped(c.Name) {
 		if text, ok := must(c.Type.SQL()).(sql.StringType); !ok || !types.IsTextBlob(text) && int64(p.Prefix) > text.MaxCharacterLength() {
@@ -182,11 +182,12 @@ func (e *edit) supersede(by catalog.Index) {
 
 func (e *edit) addPart(ix *catalog.Index, part parse.KeyPart) {
 	var c *catalog.Column
+	elements := e.cutArrayCast(ix, &part)
 	switch i := e.find(parse.ColumnObject, part.Column); {
 	case len(ix.Parts) == maxParts:
 		fail(errTooManyParts.New("Too many key parts specified; max %d parts allowed", maxParts))
 	case part.Expr != nil:
-		c = e.addKeyExpression(ix, part.Expr)
+		c = e.addKeyExpression(ix, part.Expr, elements != nil)
 	case i < 0:
 		fail(errNoKeyColumn.New("Key column '%s' doesn't exist in table", part.Column))
 	case ix.Has(e.To.Columns[i].ID):
@@ -194,25 +195,28 @@ func (e *edit) addPart(ix *catalog.Index, part parse.KeyPart) {
 	default:
 		c = &e.To.Columns[i]
 	}
-	ix.Parts = append(ix.Parts, catalog.Part{Column: c.ID, Prefix: checkPart(ix, c, part.Prefix), Descending: part.Descending})
+	ix.Parts = append(ix.Parts, catalog.Part{Column: c.ID, Prefix: checkPart(ix, c, part.Prefix), Elements: elements, Descending: part.Descending})
 }
 
 // addKeyExpression adds the hidden virtual column that stands for an expression, as MySQL does.
-func (e *edit) addKeyExpression(ix *catalog.Index, ast sqlparser.Expr) *catalog.Column {
+func (e *edit) addKeyExpression(ix *catalog.Index, ast sqlparser.Expr, isArray bool) *catalog.Column {
 	if ix.Name == catalog.PrimaryName {
 		fail(errExpressionPrimary.New("The primary key cannot be a functional index"))
 	}
 	text, bound := e.expression(inIndex, ix.Name, ast)
-	if _, isColumn := bound.(*expr.Column); isColumn {
+	if _, isColumn := bound.(*expr.Column); isColumn && !isArray {
 		fail(errExpressionIsColumn.New("Functional index on a column is not allowed. Consider using a regular index instead."))
 	}
 	e.checkReads(inIndex, ix.Name, text, len(e.To.Columns))
 	return e.addColumn(catalog.Column{
-		Name: hiddenName(ix.Name, len(ix.Parts)), Type: e.typeOfKey(ix.Name, bound), Generated: "(" + text + ")", Nullable: true, Virtual: true, ForIndex: true,
+		Name: hiddenName(ix.Name, len(ix.Parts)), Type: e.typeOfKey(ix.Name, bound, isArray), Generated: "(" + text + ")", Nullable: true, Virtual: true, ForIndex: true,
 	})
 }
 
-func (e *edit) typeOfKey(index string, bound expr.Expr) catalog.Type {
+func (e *edit) typeOfKey(index string, bound expr.Expr, isArray bool) catalog.Type {
+	if isArray {
+		return e.typeOfArray(index, bound)
+	}
 	t := expr.Shown(bound).Type()
 	if types.IsJSON(t) || types.IsGeometry(t) {
 		fail(errJSONExpression.New("Cannot create functional index '%s' on a function that returns a JSON or GEOMETRY value.", index))

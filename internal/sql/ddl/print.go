@@ -112,6 +112,9 @@ func (p printer) unary(e *sqlparser.UnaryExpr) string {
 func (p printer) function(e sqlparser.Expr) string {
 	switch e := e.(type) {
 	case *sqlparser.FuncExpr:
+		if e.Name.Lowered() == parse.MemberOf {
+			return "(" + p.arguments(e.Exprs[:1]) + " member of (" + p.arguments(e.Exprs[1:]) + "))"
+		}
 		return e.Name.Lowered() + "(" + p.arguments(e.Exprs) + ")"
 	case parse.TypedLiteral:
 		return p.expr(e.ConvertExpr)

@@ -126,10 +126,28 @@ func checksInOrder(def *catalog.Table) []catalog.Check {
 	return slices.SortedFunc(slices.Values(def.Checks), func(a, b catalog.Check) int { return strings.Compare(a.Name, b.Name) })
 }
 
+// keyExpression returns that of a part whose column is ForIndex.
+func keyExpression(c catalog.Column, part catalog.Part) string {
+	if part.Elements == nil {
+		return unenclosed(c.Generated)
+	}
+	t := *part.Elements
+	if t.Name == "TIME" {
+		t.Size-- // see catalog.TypeOf
+	}
+	name := cmp.Or(map[string]string{"VARCHAR": "char", "VARBINARY": "binary", "INT64": "signed", "UINT64": "unsigned"}[t.Name], strings.ToLower(t.Name))
+	if name == "decimal" {
+		name += fmt.Sprintf("(%d, %d)", t.Size, t.Scale)
+	} else if t.Size > 0 {
+		name += fmt.Sprintf("(%d)", t.Size)
+	}
+	return fmt.Sprintf("cast(%s as %s array)", unenclosed(c.Generated), name)
+}
+
 func indexDefinition(def *catalog.Table, ix catalog.Index) string {
 	parts := joined(ix.Parts, func(part catalog.Part) string {
 		c := def.Columns[def.ColumnWithID(part.Column)]
-		return choose(c.ForIndex, enclosed(c.Generated), quoteName(c.Name)) +
+		return choose(c.ForIndex, "("+keyExpression(c, part)+")", quoteName(c.Name)) +
 			choose(part.Prefix > 0, fmt.Sprintf("(%d)", part.Prefix), "") + choose(part.Descending, " DESC", "")
 	}, ",")
 	return words(

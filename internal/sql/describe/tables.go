@@ -120,7 +120,7 @@ var statistics = &listing{
 				c := def.Columns[def.ColumnWithID(part.Column)]
 				rows = append(rows, row{theCatalog, o.in.name, o.name, nonUnique, o.in.name, ix.Name, i + 1, when(!c.ForIndex, c.Name),
 					when(ix.FullText == 0, choose(part.Descending, "D", "A")), when(unique && i == len(ix.Parts)-1 || size == 0, size), orNull(part.Prefix), nil,
-					choose(c.Nullable, "YES", ""), choose(ix.FullText == 0, "BTREE", "FULLTEXT"), "", ix.Comment, yesOrNo(!ix.Invisible), when(c.ForIndex, unenclosed(c.Generated))})
+					choose(c.Nullable, "YES", ""), choose(ix.FullText == 0, "BTREE", "FULLTEXT"), "", ix.Comment, yesOrNo(!ix.Invisible), when(c.ForIndex, keyExpression(c, part))})
 			}
 		}
 		return rows, err

@@ -201,6 +201,9 @@ func (a *access) routes(g goal) []route {
 func enforcedBy(index *plan.Index, used []*term) []*term {
 	if index.Kind == plan.FullText {
 		return used
+	} else if index.Kind == plan.MultiValued {
+		onArray, _ := partition(used, func(t *term) bool { return t.fixes(index.Parts[index.ArrayPart]) })
+		return onArray
 	}
 	if !index.Exact {
 		return nil

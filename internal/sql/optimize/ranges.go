@@ -185,7 +185,7 @@ func (p *termParser) parse(c expr.Expr, depth int) []*term {
 	case *expr.Or:
 		return []*term{p.or(c, depth)}
 	}
-	return nil
+	return p.memberships(c)
 }
 
 // on starts a term, or returns nil unless operand is a keyed column of the scan and the values are known before it starts.
@@ -321,6 +321,14 @@ func rangeOf(index *plan.Index, terms []*term) (r plan.Range, used []*term) {
 	if index.Kind == plan.FullText {
 		return searchOf(index, terms)
 	}
+	r, used = rangeOfParts(index, terms)
+	if index.Kind == plan.MultiValued && len(r.Equal) <= index.ArrayPart { // it lacks the rows that have no array
+		return plan.Range{}, nil
+	}
+	return r, used
+}
+
+func rangeOfParts(index *plan.Index, terms []*term) (r plan.Range, used []*term) {
 	combinations := 1
 	for _, part := range index.Parts {
 		var fewest *term

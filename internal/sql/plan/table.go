@@ -111,6 +111,9 @@ const (
 	// FullText indexes take a Range of one Point, which is a query. A Read yields just
 	// the rows that match it, with the most relevant first if the scan has no other Range.
 	FullText
+	// MultiValued indexes have a JSON array for one part. A Range must have one Point for it, which is a document.
+	// A Read yields just the rows that have one of that document's elements, and each of them once.
+	MultiValued
 )
 
 // Index describes an index.
@@ -121,7 +124,11 @@ type Index struct {
 	// index that is not unique they go on past the Declared ones, into the primary key.
 	Parts    []int
 	Declared int
-	Unique   bool // no two rows have the same Declared parts, unless one of them is NULL
+	// ArrayPart is the position of a MultiValued index's array. Such an index is never Unique, but may have UniqueElements.
+	ArrayPart      int
+	UniqueElements bool
+
+	Unique bool // no two rows have the same Declared parts, unless one of them is NULL
 	// Unproven says that the index was built under an older rule of equality, so rows from that time may break Unique.
 	Unproven bool
 	// MayRepeat says that it is on a prefix of text in which equal values can have different prefixes, as 'Straße' and
@@ -238,6 +245,8 @@ type Point struct {
 	Value       expr.Expr
 	MatchesNull bool
 	Mode        fulltext.Mode // of a query
+	// All lets a Read leave out any row that lacks one of a document's elements. If that has none, every array is yielded.
+	All bool
 }
 
 // Bound is one end of a range. If it is NULL, the range is empty.

@@ -148,7 +148,7 @@ func (w *tableWriter) numbersAfter(highest uint64, count int) plan.Numbers {
 func (l *layout) highestAutoValue(ctx *sql.Context, tx *txn.Txn) (highest uint64, err error) {
 	ix, sorted := l.primary, false
 	for _, candidate := range append([]*index{l.primary}, l.secondaries...) {
-		if len(candidate.parts) > 0 && candidate.parts[0].ordinal == l.auto {
+		if candidate.isOrdinary() && len(candidate.parts) > 0 && candidate.parts[0].ordinal == l.auto {
 			ix, sorted = candidate, true
 			break
 		}

@@ -121,7 +121,7 @@ func (d derivation) emitRow(l *layout, r sql.Row, locator []byte, held []base.Bl
 
 func (d derivation) emitSecondaries(indexes []*index, r sql.Row, rowKey []byte) error {
 	for _, ix := range indexes {
-		entries, err := ix.entriesOf(d.ctx, r, rowKey)
+		entries, err := ix.newEntries(d.ctx, r, rowKey)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -81,9 +80,13 @@ func (k fullText) entries(ctx *sql.Context, r sql.Row, locator []byte) (s entryS
 			s.many[i].Value = kv.NewValue(binary.AppendUvarint([]byte{0}, count))
 		}
 	}
-	slices.SortFunc(s.many, func(a, b indexEntry) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(s.many, compareEntries)
 	return s, nil
 }
+
+func (fullText) describe(planned *plan.Index) { planned.Kind = plan.FullText }
+
+func (fullText) admit(*sql.Context, sql.Row) error { return nil }
 
 func (k fullText) split(key []byte, value kv.Value) (word, locator []byte, count uint32, _ error) {
 	word, locator = sortkey.Cut(key[len(k.prefix):])

@@ -60,7 +60,6 @@ type part struct {
 
 func newIndex(l *layout, def *catalog.Index) (_ *index, err error) {
 	ix := &index{def: def, table: l, prefix: def.ID.DataPrefix()}
-	ix.kind = ordered{ix}
 	for _, p := range def.Parts {
 		i := l.def.ColumnWithID(p.Column)
 		if i < 0 {
@@ -68,6 +67,9 @@ func newIndex(l *layout, def *catalog.Index) (_ *index, err error) {
 		}
 		c := l.schema[i]
 		keyCodec, ok := sortkey.For(c.Type)
+		if p.Elements != nil {
+			keyCodec, ok = sortkey.For(types.LongBlob)
+		}
 		if !ok {
 			return nil, errUnsupported("an index on column %s, which is of type %s", c.Name, c.Type)
 		}
@@ -87,12 +89,11 @@ func newIndex(l *layout, def *catalog.Index) (_ *index, err error) {
 		ix.prefixes = nil
 	}
 	ix.twinless = def.Unique && def.WholeStrings && !def.Counted && slices.ContainsFunc(ix.parts, part.mayOverrun)
-	if def.FullText != 0 {
-		ix.kind, err = newFullText(ix)
-	} else if l.primary != nil {
+	if l.primary != nil && def.FullText == 0 {
 		ix.cover(ix.parts)
 		ix.cover(l.primary.parts)
 	}
+	ix.kind, err = kindOf(ix)
 	return ix, err
 }
 
@@ -113,7 +114,7 @@ func (ix *index) isPrimary() bool { return ix == ix.table.primary }
 func (ix *index) span() kv.Span   { return kv.Prefix(ix.prefix) }
 
 // coarse reports whether its keys say too little to tell which rows are wanted, or their order.
-func (ix *index) coarse() bool { return ix.prefixes != nil || ix.loose || !ix.def.IsOrdinary() }
+func (ix *index) coarse() bool { return ix.prefixes != nil || ix.loose || !ix.isOrdinary() }
 
 // key returns the prefix and the parts of r's key, and whether one of them is NULL.
 func (ix *index) key(ctx *sql.Context, r sql.Row, spareBytes int) (key []byte, hasNull bool, err error) {

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -14,6 +16,10 @@ import (
 type indexKind interface {
 	// entries returns what the index holds for a row. The same row always has the same entries.
 	entries(ctx *sql.Context, r sql.Row, locator []byte) (entrySet, error)
+	// describe completes what the optimiser is told of the index.
+	describe(*plan.Index)
+	// admit fails if a row cannot be added to the index.
+	admit(ctx *sql.Context, r sql.Row) error
 	// find evaluates ranges.
 	find(env *expr.Env, ranges []plan.Range) (selection, error)
 	// reaches reports whether a read of a selection would come to a row, which has its indexed columns.
@@ -26,6 +32,8 @@ type indexEntry struct {
 	kv.Write
 	exclusive bool // no other row may have this key
 }
+
+func compareEntries(a, b indexEntry) int { return bytes.Compare(a.Key, b.Key) }
 
 // entrySet is a row's entries in one index. It has room for one, so that an ordinary write allocates no list.
 type entrySet struct {
@@ -42,12 +50,36 @@ func (s *entrySet) list() []indexEntry {
 
 // selection is the part of an index that some ranges stand for in one execution.
 type selection struct {
-	spans []indexSpan
-	query *fulltext.Query // a full-text index has this instead
+	spans   []indexSpan
+	repeats bool            // several of their entries may be of one row
+	query   *fulltext.Query // a full-text index has this instead
 }
 
 func (ix *index) entriesOf(ctx *sql.Context, r sql.Row, rowKey []byte) (entrySet, error) {
 	return ix.kind.entries(ctx, r, rowKey[len(ix.table.primary.prefix):])
+}
+
+// newEntries is entriesOf for a row that is being added.
+func (ix *index) newEntries(ctx *sql.Context, r sql.Row, rowKey []byte) (entrySet, error) {
+	if err := ix.kind.admit(ctx, r); err != nil {
+		return entrySet{}, err
+	}
+	return ix.entriesOf(ctx, r, rowKey)
+}
+
+func kindOf(ix *index) (indexKind, error) {
+	switch {
+	case ix.def.FullText != 0:
+		return newFullText(ix)
+	case ix.def.ArrayPart() >= 0:
+		return newMultiValued(ix)
+	}
+	return ordered{ix}, nil
+}
+
+func (ix *index) isOrdinary() bool {
+	_, is := ix.kind.(ordered)
+	return is
 }
 
 // ordered is the ordinary kind. A row has one entry, whose key sorts as its parts do.
@@ -57,6 +89,10 @@ func (k ordered) entries(ctx *sql.Context, r sql.Row, locator []byte) (s entrySe
 	s.one[0], err = k.entry(ctx, r, locator)
 	return s, err
 }
+
+func (ordered) describe(*plan.Index) {}
+
+func (ordered) admit(*sql.Context, sql.Row) error { return nil }
 
 func (k ordered) find(env *expr.Env, ranges []plan.Range) (s selection, err error) {
 	s.spans, err = k.spansOf(env, ranges)

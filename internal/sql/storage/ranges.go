@@ -215,7 +215,9 @@ func (ix *index) filterOf(env *expr.Env, r *plan.Range, among int) (f keyFilter,
 		}
 		var set partSet
 		p := &ix.keyParts[len(f)]
-		if given < len(r.Equal) {
+		if array, ok := ix.kind.(multiValued); ok && given == array.at {
+			set, err = p.elements(env, r.Equal[given][0])
+		} else if given < len(r.Equal) {
 			set, err = p.points(env, z, r.Equal[given], among)
 		} else {
 			set, err = p.between(env, z, r)

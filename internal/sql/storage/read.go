@@ -162,23 +162,37 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 	}
 	view := tx.Freeze()
 	for i := range r.paths {
-		visit := func(f found) error {
-			if seen, err := r.reached(env.Ctx, tx, selected[:i], f); err != nil || seen {
-				return err
-			}
-			return r.emit(env, tx, &r.paths[i], f, yield)
-		}
-		if q := selected[i].query; q != nil {
-			err = r.search(env, tx, view, &r.paths[i], q, visit)
-		} else {
-			w := indexWalk{accessPath: &r.paths[i], ctx: env.Ctx, tx: tx, view: view, access: r.access, window: firstPrefetchRows(r.scan)}
-			err = w.run(selected[i].spans, visit)
-		}
-		if err != nil {
+		if err := r.readPath(env, tx, view, selected[:i+1], yield); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readPath takes the selections of the first paths, and yields the rows that only the last of them has.
+func (r *reader) readPath(env *expr.Env, tx *txn.Txn, view txn.Frozen, selected []selection, yield func() error) error {
+	i := len(selected) - 1
+	path := &r.paths[i]
+	var isFirst func(found) (bool, error)
+	if selected[i].repeats {
+		isFirst = path.firstVisits(env.Ctx)
+	}
+	visit := func(f found) error {
+		if isFirst != nil {
+			if first, err := isFirst(f); err != nil || !first {
+				return err
+			}
+		}
+		if seen, err := r.reached(env.Ctx, tx, selected[:i], f); err != nil || seen {
+			return err
+		}
+		return r.emit(env, tx, path, f, yield)
+	}
+	if q := selected[i].query; q != nil {
+		return r.search(env, tx, view, path, q, visit)
+	}
+	w := indexWalk{accessPath: path, ctx: env.Ctx, tx: tx, view: view, access: r.access, window: firstPrefetchRows(r.scan)}
+	return w.run(selected[i].spans, visit)
 }
 
 // found is a row or, from a covering index, its entry.

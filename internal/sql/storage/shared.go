@@ -115,9 +115,7 @@ func (ix *index) describe(covered []int) *plan.Index {
 	ix.planned = &plan.Index{Name: ix.def.Name, Declared: len(ix.parts), Unique: ix.def.Unique && len(parts) > 0,
 		Unproven: ix.loose, MayRepeat: slices.ContainsFunc(ix.parts, part.mayOverrun),
 		Invisible: ix.def.Invisible, Exact: !ix.coarse(), CanSkip: !ix.coarse(), Covered: covered}
-	if ix.def.FullText != 0 {
-		ix.planned.Kind = plan.FullText
-	}
+	ix.kind.describe(ix.planned)
 	for i, p := range parts {
 		repeats := slices.IndexFunc(parts[:i], func(earlier part) bool { return earlier.ordinal == p.ordinal })
 		if i < len(ix.parts) || repeats < 0 {

@@ -31,7 +31,7 @@ func (ix *index) newTwin() *index {
 	def := *ix.def
 	def.ID = def.Twin
 	twin := &index{def: &def, table: ix.table, prefix: def.ID.DataPrefix(), parts: ix.parts, prefixes: ix.prefixes, isTwin: true}
-	twin.kind = ordered{twin}
+	twin.kind, _ = kindOf(twin) // as it did not fail for ix
 	twin.describe(nil)
 	return twin
 }

@@ -179,7 +179,7 @@ func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow,
 			gone, err = w.storedEntries(ctx, ix, before, old)
 		}
 		if r != nil && err == nil {
-			added, err = ix.entriesOf(ctx, r, key)
+			added, err = ix.newEntries(ctx, r, key)
 		}
 		if err == nil {
 			writes, err = w.replaceEntries(ctx, writes, gone.list(), added.list(), old, r)
