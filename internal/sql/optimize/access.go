@@ -57,6 +57,7 @@ func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) 
 		return c, c.single || !g.wantsOrder() // a route that gave the order might lock other rows
 	}
 
+	a.warmSearches()
 	routes := a.routes(g)
 	rows := a.rowsLeft(routes)
 	narrowing, _ := partition(routes, func(r route) bool { return len(r.used) > 0 })

@@ -54,6 +54,24 @@ func searchOf(index *plan.Index, terms []*term) (plan.Range, []*term) {
 	return plan.Range{}, nil
 }
 
+// warmSearches comes before the first estimate of a table whose full-text or multi-valued indexes may be searched.
+func (a *access) warmSearches() {
+	for _, index := range a.allowed {
+		if index.Kind == plan.Ordinary {
+			continue
+		}
+		r, used := rangeOf(index, a.terms)
+		search := plan.Scan{Paths: []plan.Path{{Ranges: []plan.Range{r}}}}
+		statistics, ok := a.scan.Table.Statistics().(plan.Warmer)
+		if ok && len(used) > 0 && every(search.Exprs(), func(e *expr.Expr) bool { return isConstant(*e) }) {
+			a.table.ask(question{about: "warm", index: index}, func(env *expr.Env) float64 { // so that it is done once
+				statistics.Warm(env, index, search.Paths[0].Ranges)
+				return 0
+			}, nil)
+		}
+	}
+}
+
 // ranked returns only the route of a search in natural language, if there is one, as people expect
 // its rows with the most relevant first. That does not hold of a table that is looked up for each row of another.
 func ranked(routes []route, g goal) []route {

@@ -125,13 +125,12 @@ func (s *search) matches(q *fulltext.Query) (matches []posting, err error) {
 
 // lists returns the postings of each of a query's terms.
 func (s *search) lists(q *fulltext.Query) (lists [][]posting, err error) {
-	if len(q.Terms) > 1 {
-		starts := make([][]byte, len(q.Terms))
-		for i := range starts {
-			starts[i] = s.spanOf(&q.Terms[i]).Start
-		}
-		err = s.tx.Prefetch(s.env.Ctx, starts)
+	var ends [][]byte // a short list lies in the leaves that have those
+	for i := range q.Terms {
+		span := s.spanOf(&q.Terms[i])
+		ends = append(ends, span.Start, span.End)
 	}
+	err = s.tx.Prefetch(s.env.Ctx, ends)
 	lists = make([][]posting, len(q.Terms))
 	for i := 0; i < len(lists) && err == nil; i++ {
 		lists[i], err = s.postings(&q.Terms[i])
