@@ -18,7 +18,7 @@ var writeBucket = flag.String("write-bucket", "", "`name` of a bucket to add to 
 
 // fillBucket is what every old bucket has been through. The pauses let the node
 // write two checkpoints, a heat map and archives, and its end leaves log in slots.
-// Only the buckets in withNotes have been through the statements on the table notes.
+// Only the buckets in withNotes have been through the statements on the table notes, and only those in withCaptions on captions.
 var fillBucket = []struct {
 	statements string
 	pause      time.Duration
@@ -43,10 +43,15 @@ var fillBucket = []struct {
 	SELECT body FROM notes WHERE id = 700; SELECT body FROM notes WHERE id = 9999; UPDATE notes SET hits = 1 WHERE id = 1500`, 65 * time.Second, true},
 	{`INSERT INTO sales VALUES (8); CALL varve.branch('shop', 'staging'); DELETE FROM staging.sales WHERE photo = 7`, 12 * time.Second, false},
 	{`CREATE TABLE tags (name VARCHAR(20), PRIMARY KEY (name(3))); INSERT INTO tags VALUES (_utf8mb4 x'6165CC817871'), ('aexq');
+	CREATE TABLE captions (id INT PRIMARY KEY, body TEXT, labels JSON, FULLTEXT (body), KEY ((CAST(labels AS CHAR(20) ARRAY))));
+	INSERT INTO captions VALUES (1, 'The fougère, a FOUGERE', JSON_ARRAY('fern', -2.50, TRUE, DATE '2026-05-17', TIME '06:30')), (2, 'Straße', '[]');
 	INSERT INTO sales VALUES (9)`, 0, false},
 }
 
-var withNotes = []string{"2027-01-typed-json.zip"}
+var (
+	withCaptions = []string{"2027-01-search.zip"}
+	withNotes    = append([]string{"2027-01-typed-json.zip"}, withCaptions...)
+)
 
 // TestWriteBucket is run by hand, whenever a stored format gains a version. With -previous, that build writes the bucket.
 func TestWriteBucket(t *testing.T) {
@@ -98,6 +103,9 @@ func TestOldBucketsOpen(t *testing.T) {
 			r, node := serveBucket(t, dir, thisBuild, "--migrate")
 			checkDeeply(t, r, dir, "shop", "staging")
 			askOldBucket(t, node.MySQL, slices.Contains(withNotes, filepath.Base(path)))
+			if slices.Contains(withCaptions, filepath.Base(path)) {
+				expectRows(t, clustertest.Connect(t, node.MySQL, "shop"), "SELECT COUNT(*) FROM captions WHERE MATCH (body) AGAINST ('strasse') OR -2.5 MEMBER OF (labels)", "2")
+			}
 			upgradeWhole(t, r, node)
 			expectRows(t, clustertest.Connect(t, node.MySQL, "shop"), "SELECT COUNT(*), SUM(price) FROM photos WHERE title LIKE 'fougere%'", "2999|1128875.00")
 			checkDeeply(t, r, dir, "shop", "staging")

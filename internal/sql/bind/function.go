@@ -48,7 +48,7 @@ func IsBuiltIn(ctx *sql.Context, name string) bool {
 	name = strings.ToLower(name)
 	_, needsWindow := windowFunctions[name]
 	return (&expr.Builder{Ctx: ctx}).IsBuiltIn(name) || needsWindow || expr.IsAggregate(name) ||
-		slices.Contains([]string{"date_add", "date_sub", "grouping", "any_value"}, name)
+		slices.Contains([]string{"date_add", "date_sub", "grouping", "any_value", parse.MemberOf}, name)
 }
 
 // IsStoredCall reports whether a call can only be of a stored function.

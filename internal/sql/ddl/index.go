@@ -229,7 +229,7 @@ func checkPart(ix *catalog.Index, c *catalog.Column, prefix int) int {
 	t := must(c.Type.SQL())
 	text, isString := t.(sql.StringType)
 	switch {
-	case types.IsJSON(t):
+	case types.IsJSON(t) && !c.ForIndex: // or it is the array of a multi-valued index
 		fail(errJSONInIndex.New("JSON column '%s' supports indexing only via generated columns on a specified JSON path.", c.Name))
 	case ix.FullText != 0:
 		return 0

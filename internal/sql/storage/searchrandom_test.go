@@ -160,26 +160,7 @@ func TestGeneratedSearchesAgreeWithScansAndWithMySQL(t *testing.T) {
 				tolerance, rowsOnly = math.Inf(1), rowsOnly+1
 			}
 			if want := judge.answer(query); !sameRanking(got, want, tolerance) {
-				d := map[string]string{}
-				for l := range strings.SplitSeq(got, "\n") {
-					i, v, _ := strings.Cut(l, " | ")
-					d[i] = fmt.Sprintf("%.5s", v)
-				}
-				for l := range strings.SplitSeq(want, "\n") {
-					i, v, _ := strings.Cut(l, " | ")
-					if v = fmt.Sprintf("%.5s", v); d[i] == v && v != "" {
-						delete(d, i)
-					} else {
-						d[i] += " my " + v
-					}
-				}
-				delete(d, "")
-				for i, v := range d {
-					n := 1
-					fmt.Sscan(i, &n)
-					t.Errorf("rows=%v %s %s: %s: %s %s", sameRanking(got, want, 99), collation, match[20:], i, v, rows[n-1])
-					break
-				}
+				t.Errorf("in %s, %s\n  got: %q\nMySQL: %q", collation, query, got, want)
 			}
 		}
 	}
