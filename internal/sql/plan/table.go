@@ -150,6 +150,11 @@ type Index struct {
 	Covered []int
 }
 
+// RefusesDuplicates reports whether a row may collide with another in the index.
+func (index *Index) RefusesDuplicates() bool {
+	return index.Unique && index.Declared > 0 || index.UniqueElements
+}
+
 // FindsOneForEachKey reports whether each combination of a range's values is a whole unique key.
 func (index *Index) FindsOneForEachKey(r Range) bool {
 	if !index.Unique || index.Unproven || index.Zoned || index.Declared == 0 || r.Skip > 0 || len(r.Equal) < index.Declared {
@@ -245,7 +250,7 @@ type Point struct {
 	Value       expr.Expr
 	MatchesNull bool
 	Mode        fulltext.Mode // of a query
-	// All lets a Read leave out any row that lacks one of a document's elements. If that has none, every array is yielded.
+	// All asks for the rows that have all of a document's elements, and not just one.
 	All bool
 }
 

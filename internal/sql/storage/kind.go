@@ -50,9 +50,10 @@ func (s *entrySet) list() []indexEntry {
 
 // selection is the part of an index that some ranges stand for in one execution.
 type selection struct {
-	spans   []indexSpan
-	repeats bool            // several of their entries may be of one row
-	query   *fulltext.Query // a full-text index has this instead
+	spans []indexSpan
+	// quorum is how many of a row's entries must be in the spans. It is 0 if one is enough, and no row can have more.
+	quorum int
+	query  *fulltext.Query // a full-text index has this instead
 }
 
 func (ix *index) entriesOf(ctx *sql.Context, r sql.Row, rowKey []byte) (entrySet, error) {
@@ -104,12 +105,13 @@ func (k ordered) reaches(ctx *sql.Context, s selection, r sql.Row, rowKey []byte
 	if err != nil {
 		return false, err
 	}
+	held := 0
 	for _, e := range entries.list() {
 		if k.holds(s.spans, e.Key) {
-			return true, nil
+			held++
 		}
 	}
-	return false, nil
+	return held >= max(s.quorum, 1), nil
 }
 
 // entryBytes is about what an indexEntry takes while a row's are gathered, without its key.

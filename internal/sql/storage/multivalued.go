@@ -100,9 +100,14 @@ func (k multiValued) admitElement(env *expr.Env, element any) error {
 
 func (k multiValued) find(env *expr.Env, ranges []plan.Range) (selection, error) {
 	s, err := k.ordered.find(env, ranges)
-	if len(s.spans) > 0 {
-		wanted := s.spans[0].filters[0][k.at]
-		s.repeats = len(ranges) > 1 || len(wanted) > 1 || !wanted[0].single
+	if len(s.spans) == 0 {
+		return s, err
+	}
+	switch wanted := s.spans[0].filters[0][k.at]; {
+	case len(wanted) > 1 && ranges[0].Equal[k.at][0].All: // it is the only range: see withRangesApart
+		s.quorum = len(wanted)
+	case len(ranges) > 1 || len(wanted) > 1 || !wanted[0].single:
+		s.quorum = 1
 	}
 	return s, err
 }
@@ -116,8 +121,6 @@ func (p *keyPart) elements(env *expr.Env, point plan.Point) (set partSet, _ erro
 	elements, err := expr.Elements(env, v)
 	if point.All && len(elements) == 0 {
 		return anyValue, err
-	} else if point.All {
-		elements = elements[:1]
 	}
 	for i := 0; i < len(elements) && err == nil; i++ {
 		set, err = p.equalTo(env.Ctx, set, document.AppendKey(nil, elements[i]), 1)
@@ -125,17 +128,20 @@ func (p *keyPart) elements(env *expr.Env, point plan.Point) (set partSet, _ erro
 	return unite(set), err
 }
 
-// firstVisits returns a test of whether the path has come to a row for the first time.
-func (p *accessPath) firstVisits(ctx *sql.Context) func(found) (first bool, _ error) {
-	seen, memory := map[string]bool{}, gathering{ctx: ctx}
-	return func(f found) (_ bool, err error) {
-		if !p.needsRows {
-			f.key, _, err = p.index.splitEntry(f.key, f.value)
-		}
-		if err != nil || seen[string(f.key)] {
-			return false, err
-		}
-		seen[string(f.key)] = true
-		return true, memory.add(postingBytes + len(f.key))
+// quorum counts the entries of each row that a walk has come to.
+type quorum struct {
+	needed int
+	counts map[string]int // by locator
+	memory gathering
+}
+
+// isMetBy counts an entry, and reports whether its row now has just enough. So a row passes at most once.
+func (q *quorum) isMetBy(ix *index, entry found) (bool, error) {
+	locator, _, err := ix.splitEntry(entry.key, entry.value)
+	if err != nil {
+		return false, err
 	}
+	count := q.counts[string(locator)] + 1
+	q.counts[string(locator)] = count
+	return count == q.needed, q.memory.add(postingBytes + len(locator))
 }

@@ -106,7 +106,7 @@ func (l *layout) accessPaths(scan *plan.Scan) (paths []accessPath) {
 	if len(scan.Paths) == 0 {
 		return []accessPath{{Path: plan.Path{Ranges: make([]plan.Range, 1)}, index: l.primary}}
 	}
-	all := withOneQueryEach(scan.Paths)
+	all := withRangesApart(scan.Paths)
 	for i, path := range all {
 		ix := l.indexOf(path.Index)
 		uncovered := func(c plan.ScanColumn) bool { return !slices.Contains(ix.covered, c.Ordinal) }
@@ -118,10 +118,12 @@ func (l *layout) accessPaths(scan *plan.Scan) (paths []accessPath) {
 	return paths
 }
 
-// withOneQueryEach gives each range of a full-text index a path of its own.
-func withOneQueryEach(planned []plan.Path) (paths []plan.Path) {
+// withRangesApart gives a path of its own to each range that is more than a set of keys: a query, or all of some elements.
+func withRangesApart(planned []plan.Path) (paths []plan.Path) {
 	for _, path := range planned {
-		for path.Index.Kind == plan.FullText && len(path.Ranges) > 1 {
+		apart := path.Index.Kind == plan.FullText ||
+			path.Index.Kind == plan.MultiValued && slices.ContainsFunc(path.Ranges, func(r plan.Range) bool { return r.Equal[path.Index.ArrayPart][0].All })
+		for apart && len(path.Ranges) > 1 {
 			paths, path.Ranges = append(paths, plan.Path{Index: path.Index, Ranges: path.Ranges[:1]}), path.Ranges[1:]
 		}
 		paths = append(paths, path)
@@ -173,16 +175,7 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 func (r *reader) readPath(env *expr.Env, tx *txn.Txn, view txn.Frozen, selected []selection, yield func() error) error {
 	i := len(selected) - 1
 	path := &r.paths[i]
-	var isFirst func(found) (bool, error)
-	if selected[i].repeats {
-		isFirst = path.firstVisits(env.Ctx)
-	}
 	visit := func(f found) error {
-		if isFirst != nil {
-			if first, err := isFirst(f); err != nil || !first {
-				return err
-			}
-		}
 		if seen, err := r.reached(env.Ctx, tx, selected[:i], f); err != nil || seen {
 			return err
 		}
@@ -192,6 +185,9 @@ func (r *reader) readPath(env *expr.Env, tx *txn.Txn, view txn.Frozen, selected 
 		return r.search(env, tx, view, path, q, visit)
 	}
 	w := indexWalk{accessPath: path, ctx: env.Ctx, tx: tx, view: view, access: r.access, window: firstPrefetchRows(r.scan)}
+	if needed := selected[i].quorum; needed > 0 {
+		w.quorum = &quorum{needed, map[string]int{}, gathering{ctx: env.Ctx}}
+	}
 	return w.run(selected[i].spans, visit)
 }
 

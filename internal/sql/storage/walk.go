@@ -23,6 +23,7 @@ type indexWalk struct {
 	tx     *txn.Txn
 	view   txn.Frozen
 	access txn.Access
+	quorum *quorum // nil unless a row may have several entries in the spans
 
 	rest  []indexSpan // in the order of reading, from the current one on
 	steps int
@@ -167,6 +168,11 @@ func (w *indexWalk) step(f found, visit func(found) error) (err error) {
 	}
 	if !w.index.wants(&w.rest[0], f.key) {
 		return nil
+	}
+	if w.quorum != nil {
+		if met, err := w.quorum.isMetBy(w.index, f); err != nil || !met {
+			return err
+		}
 	}
 	if w.rest[0].aside && w.access.Mode != txn.Plain && !w.access.OnlyGaps {
 		f.key = bytes.Clone(f.key)

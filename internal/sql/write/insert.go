@@ -51,7 +51,7 @@ func newInsertion(n *plan.Write, t target) insertion {
 
 	uniqueKeys := 0
 	for _, ix := range t.Table.Schema().Indexes {
-		if ix.Unique && ix.Declared > 0 || ix.UniqueElements {
+		if ix.RefusesDuplicates() {
 			uniqueKeys++
 		}
 	}
