@@ -52,11 +52,11 @@ A million rows of 4 to 14 words from 50,000, and 3 tags from 5,000, both Zipf. T
 | `+rare +common` | 4.9-6.2 | 9.9-11.0 |
 | a prefix in 45 rows | 0.29-0.32 | 0.38-0.44 |
 | a phrase of common words | 7.6-9.6 | 82-90 |
-| `MEMBER OF`, 112 rows | 0.73-0.80 | 1.00-1.07 |
-| `JSON_CONTAINS`, the same rows | 1.19-2.54 | 1.04-1.11 |
-| `JSON_CONTAINS`, a common and a rare tag | QUORUM | 122-180 |
+| `MEMBER OF`, 112 rows | 0.51-0.57 | 0.80-0.91 |
+| `JSON_CONTAINS`, the same rows | 0.88-0.95 | 0.76-0.87 |
+| `JSON_CONTAINS`, a common and a rare tag | 4.6-6.1 | 103-106 |
 
-`JSON_CONTAINS` is checked again in each row, because an entry does not tell `1` from `[1]`. At first it looked up only its first tag, and the last line took 154-167 ms. Now a row is read once all its tags' entries have been seen.
+`JSON_CONTAINS` is checked again in each row, and so is slower than MySQL's (by up to 2.3 times in an earlier run), because an entry does not tell `1` from `[1]`. At first it looked up only its first tag, and the last line took 154-167 ms. Now a row is read once all its tags' entries have been seen.
 
 Cold, in trips in a row, from `TestAColdSearchTakesFewTrips -cold-rows 1000000`, with no heat map:
 
@@ -68,7 +68,7 @@ Cold, in trips in a row, from `TestAColdSearchTakesFewTrips -cold-rows 1000000`,
 | the next search, for words or a tag | | 5 |
 
 Planning made four to six of the first figures: each estimate read its interior pages in turn. The whole gain is from loading those side by side. Prefetching both ends of a word's entries gained nothing in these runs by itself.
-The target of 4 is missed. What is left is the tree's height twice: two interior pages and a leaf of the index, then one and a leaf of the rows.LATER
+The target of 4 is missed. What is left is the tree's height twice: two interior pages and a leaf of the index, then one and a leaf of the rows. After 300 other searches, a new word took 4.
 
 The main job, with `scripts/bench --duration 15s --warmup 5s --fulltext` on 16 cores of an idle machine of 32, where each edit replaces a dozen words. Three runs each, in order:
 

@@ -67,10 +67,9 @@ func (d *Database) allocateIndexes(ctx *sql.Context, tx *txn.Txn, t *catalog.Tab
 
 // checkTable refuses a description that could not be used once it was stored. The layout has its rules bound.
 func (d *Database) checkTable(ctx *sql.Context, t *catalog.Table) (*layout, error) {
-	if !t.HasOnlyOrdinaryIndexes() {
-		if d.private != nil && slices.ContainsFunc(t.Indexes, func(ix catalog.Index) bool { return ix.FullText != 0 }) {
-			return nil, ErrFullTextInTemporary
-		}
+	if d.private != nil && slices.ContainsFunc(t.Indexes, func(ix catalog.Index) bool { return ix.FullText != 0 }) {
+		return nil, ErrFullTextInTemporary
+	} else if d.private == nil && !t.HasOnlyOrdinaryIndexes() {
 		if err := d.m.DB().ClusterVersion().Require(version.Release030, "A FULLTEXT or multi-valued index"); err != nil {
 			return nil, err
 		}

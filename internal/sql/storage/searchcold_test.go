@@ -47,11 +47,5 @@ func TestAColdSearchTakesFewTrips(t *testing.T) {
 				t.Errorf("%s took %d trips, and gave %.40q", where, trips, answer)
 			}
 		}
-		for range 300 { // which reads most of the interior pages
-			f.answer("select caption from p where match (caption) against ('" + word() + "') limit 3")
-		}
-		began := time.Now()
-		f.answer("select caption from p where match (caption) against ('word777')")
-		t.Logf("%d trips after 300 other searches", time.Since(began)/trip)
 	})
 }
