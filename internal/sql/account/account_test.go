@@ -55,7 +55,7 @@ func (s *store) run(statement string) {
 	st, err := parse.ParseOne(statement, sqlparser.ParserOptions{})
 	s.must(err)
 	e := &edit{tables: newEditor(s.stored), actor: Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}}}
-	s.must(e.apply(st.AST))
+	s.must(e.apply(treeOf(st, Actor{})))
 	before, after := e.tables.finish(1)
 	_, whole := inStoredForm(s.stored, before, after, false)
 	s.save(whole.Data)

@@ -72,8 +72,8 @@ func (a Actor) permit(ast sqlparser.Statement) (err error) {
 		err = a.administers(ast.Roles)
 	case *parse.DefaultRoles:
 		err = a.mayAlter(len(ast.To) == 1 && isNamed(ast.To[0], a.User, a.Host))
-	case *sqlparser.DDL: // ALTER USER
-		err = a.mayAlter(isNamed(ast.User, a.User, a.Host))
+	case *alteration:
+		err = a.mayAlter(isNamed(ast.User, a.User, a.Host) && !administers(ast.UserChanges))
 	default:
 		err = a.require(sql.PrivilegeType_CreateUser)
 	}

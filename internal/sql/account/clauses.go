@@ -41,6 +41,8 @@ func Check(st *parse.Statement) error {
 	case *sqlparser.DDL: // ALTER USER
 		if err := cmp.Or(checkResourceLimits(ast.AccountLimits), checkAuthentication(ast.Authentication)); err != nil || givesPassword(st) {
 			return err
+		} else if administers(st.User) && ast.Authentication.Plugin == "" {
+			return nil
 		}
 		return unsupported("ALTER USER without a password or its hash")
 	case *sqlparser.CreateRole:
@@ -72,10 +74,7 @@ func checkCreateUser(create *sqlparser.CreateUser) error {
 			return err
 		}
 	}
-	switch tls := create.TLSOptions; {
-	case create.Locked:
-		return unsupported("ACCOUNT LOCK")
-	case tls != nil && *tls != sqlparser.TLSOptions{SSL: true}:
+	if tls := create.TLSOptions; tls != nil && *tls != (sqlparser.TLSOptions{SSL: true}) {
 		return sqlerr.Unsupported.New("Only REQUIRE SSL and REQUIRE NONE are supported; a node asks clients for no certificate")
 	}
 	return cmp.Or(checkResourceLimits(create.AccountLimits), checkPasswordPolicy(create.PasswordOptions))

@@ -45,9 +45,14 @@ func storedDigest(user *mysql_db.User) []byte {
 	return digest
 }
 
-// NeedsNative reports whether only mysql_native_password can log in to an account.
-// That is so if its password was given as a hash, or was set before release 0.3.0.
+// NeedsNative reports whether only mysql_native_password can prove one of an account's passwords.
+// That is so if it was given as a hash, or was set before release 0.3.0.
 func NeedsNative(user *mysql_db.User) bool {
+	second := withSecondPassword(user)
+	return lacksDigest(user) || second != nil && lacksDigest(second)
+}
+
+func lacksDigest(user *mysql_db.User) bool {
 	return user.Plugin == string(mysql.MysqlNativePassword) && user.AuthString != "" && !strings.HasPrefix(user.Identity, digestPrefix)
 }
 

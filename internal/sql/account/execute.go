@@ -18,7 +18,8 @@ import (
 )
 
 // Execute runs a statement that changes accounts, and has passed Check, if the actor may.
-func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, actor Actor) error {
+func Execute(ctx context.Context, cache *system.Cache, st *parse.Statement, actor Actor) error {
+	ast := treeOf(st, actor)
 	if err := actor.permit(ast); err != nil {
 		return err
 	}
@@ -38,6 +39,9 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 			return err
 		}
 		if err := state.ClusterVersion().Require(version.Release030, "REPLICATION SLAVE on a database"); err != nil && grantsFeed(ast, granted) {
+			return err
+		}
+		if err := state.ClusterVersion().Require(version.Release030, "A lock or a second password on an account"); err != nil && locksOrRetains(ast) {
 			return err
 		}
 		return (&edit{tables, actor, spellings}).apply(ast)
@@ -62,7 +66,7 @@ func (e *edit) apply(ast sqlparser.Statement) error {
 		return e.createUsers(ast)
 	case *sqlparser.CreateRole:
 		return e.createRoles(ast)
-	case *sqlparser.DDL:
+	case *alteration:
 		return e.alterUser(ast)
 	case *sqlparser.DropUser:
 		return e.drop(ast.AccountNames, ast.IfExists)
@@ -118,7 +122,7 @@ func (e *edit) create(name sqlparser.AccountName, user *mysql_db.User, ifNotExis
 
 func (e *edit) createUsers(ast *sqlparser.CreateUser) (err error) {
 	for i := 0; i < len(ast.Users) && err == nil; i++ {
-		user := new(mysql_db.User)
+		user := &mysql_db.User{Locked: ast.Locked}
 		if ast.TLSOptions != nil && ast.TLSOptions.SSL {
 			user.SslType = "ANY"
 		}
@@ -161,19 +165,6 @@ func identify(user *mysql_db.User, auth *sqlparser.Authentication) (err error) {
 		storeDigest(user, auth.Password)
 	}
 	return err
-}
-
-func (e *edit) alterUser(ast *sqlparser.DDL) error {
-	users, err := e.find([]sqlparser.AccountName{ast.User}, ast.IfExists)
-	if len(users) == 0 {
-		return err
-	}
-	// The name may be the actor's own in another case, which an earlier build let a second account have.
-	if err := e.actor.mayAlter(users[0].User == e.actor.User && users[0].Host == e.actor.Host); err != nil {
-		return err
-	}
-	storeID(users[0], IdentityOf(users[0]).ID)
-	return identify(users[0], ast.Authentication)
 }
 
 func (e *edit) drop(names []sqlparser.AccountName, ifExists bool) error {

@@ -27,6 +27,7 @@ type attributes struct {
 	// Pins has, for each grant on a table, the spellings that it covers beside its own. See Held.
 	Pins          map[string][]string `json:"pins,omitempty"`
 	ReadsReplicas bool                `json:"readsReplicas,omitempty"`
+	Second        *secondPassword     `json:"secondPassword,omitempty"`
 }
 
 func attributesOf(user *mysql_db.User) (stored attributes) {

@@ -24,13 +24,18 @@ type Login struct {
 	Known          *Digests // may be nil
 }
 
-// Authenticate returns the account that a login is good for, or nil.
-func Authenticate(tables *Tables, login Login) *mysql_db.User {
+// Prove returns the account that a login has a password of, with that password as its first, or else nil.
+// The account may be locked.
+func Prove(tables *Tables, login Login) *mysql_db.User {
 	user := Match(tables, login.User, login.Host)
-	if user == nil || user.Locked || !login.secureEnoughFor(user) || !login.hasPasswordOf(user) {
+	if user == nil || user.Locked && user.AuthString == "" || !login.secureEnoughFor(user) { // so a stranger cannot find the names of roles
 		return nil
+	} else if login.hasPasswordOf(user) {
+		return user
+	} else if second := withSecondPassword(user); second != nil && login.hasPasswordOf(second) {
+		return second
 	}
-	return user
+	return nil
 }
 
 // secureEnoughFor is false for an account that must show a certificate, since a node asks for none.
@@ -63,8 +68,13 @@ func (l Login) hasPasswordOf(user *mysql_db.User) bool {
 		mysql.VerifyHashedMysqlNativePassword(l.Scramble, l.Salt, hash)
 }
 
-// SameLogin reports whether two copies are of one account, and ask the same of a client.
-func SameLogin(a, b *mysql_db.User) bool {
+// StillProves reports whether the login for which Prove returned an account would be good for a later copy.
+func StillProves(proven, now *mysql_db.User) bool {
+	second := withSecondPassword(now)
+	return sameLogin(proven, now) || second != nil && sameLogin(proven, second)
+}
+
+func sameLogin(a, b *mysql_db.User) bool {
 	demands := func(u *mysql_db.User) [6]string {
 		return [...]string{u.Plugin, u.AuthString, u.SslType, u.SslCipher, u.X509Issuer, u.X509Subject}
 	}
@@ -73,8 +83,8 @@ func SameLogin(a, b *mysql_db.User) bool {
 
 // IsAdmin reports whether a login is good, and its account itself has the SUPER privilege.
 func IsAdmin(tables *Tables, login Login) bool {
-	user := Authenticate(tables, login)
-	return user != nil && user.PrivilegeSet.Has(sql.PrivilegeType_Super)
+	user := Prove(tables, login)
+	return user != nil && !user.Locked && user.PrivilegeSet.Has(sql.PrivilegeType_Super)
 }
 
 // hashLike hashes a password in the way that the user's own was.

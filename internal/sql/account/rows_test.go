@@ -90,7 +90,7 @@ func (n *node) try(statement string) error {
 	if err != nil {
 		return err
 	}
-	return Execute(n.t.Context(), n.cache, st.AST, Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}})
+	return Execute(n.t.Context(), n.cache, st, Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}})
 }
 
 func (n *node) run(script string) {

@@ -105,11 +105,6 @@ func (g *grammar) alterUser() sqlparser.Statement {
 		changes.Lock = g.expect("lock", "unlock") == "lock"
 		changes.Unlock = !changes.Lock
 	}
-	if changes.Lock || changes.Unlock {
-		g.refuse("ACCOUNT LOCK and ACCOUNT UNLOCK are not supported")
-	} else if changes.Retain || changes.Discard {
-		g.refuse("A second password is not supported")
-	}
 	return alter
 }
 
@@ -220,6 +215,3 @@ func (g *grammar) passwordPolicy() (items []sqlparser.PassLockItem) {
 	}
 	return items
 }
-
-// AltersOwnAccount reports whether an ALTER USER is of the session's own account.
-func (s *Statement) AltersOwnAccount() bool { return s.User.Own }

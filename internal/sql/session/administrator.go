@@ -50,12 +50,7 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output.B
 	a.run.Add(rerun.Irreversible | rerun.TookEffect)
 	own, reader := a.access.Actor(), a.engine.grants.Reader()
 	roles := account.Roles(reader, own.User, own.Host)
-	ast := st.AST
-	if alter, ok := ast.(*sqlparser.DDL); ok && st.AltersOwnAccount() {
-		alter = new(*alter) // other sessions may have the same tree
-		alter.User, ast = sqlparser.AccountName{Name: own.User, Host: own.Host}, alter
-	}
-	return account.Execute(ctx, a.engine.system, ast, account.Actor{
+	return account.Execute(ctx, a.engine.system, st, account.Actor{
 		User: own.User, Host: own.Host, Privileges: a.access.Privileges(ctx), Roles: roles, Database: a.state.GetCurrentDatabase(),
 		Spellings: a.engine.catalog.Spellings(ctx, a.engine.reach),
 	})

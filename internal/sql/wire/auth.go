@@ -60,8 +60,10 @@ func (c *client) authenticate(who claim, unsynced error) error {
 	}
 	if unsynced != nil {
 		return sqlerr.Translate(unsynced)
-	} else if now := account.Match(p.grants, p.login.User, host); now == nil || !account.SameLogin(p.proven, now) {
+	} else if now := account.Match(p.grants, p.login.User, host); now == nil || !account.StillProves(p.proven, now) {
 		return sqlerr.AccessDenied.New("Access denied for user '%s': the account changed during the login", p.login.User)
+	} else if now.Locked {
+		return sqlerr.Code{Number: 3118, State: "HY000"}.New("Access denied for user '%s'@'%s'. Account is locked.", p.login.User, host)
 	}
 	c.account = p.proven
 	return nil
@@ -130,7 +132,7 @@ func (p *proof) tryScramble() bool {
 	if p.hasPassword() {
 		login.Plugin, login.Salt, login.Scramble = p.plugin, p.salt, p.scramble
 	}
-	p.proven = account.Authenticate(p.grants, login)
+	p.proven = account.Prove(p.grants, login)
 	if p.proven != nil && login.Plugin == sha2 {
 		p.client.send(mysql.AuthMoreDataPacket, mysql.CachingSha2FastAuth)
 	}
@@ -146,7 +148,7 @@ func (p *proof) tryPassword() error {
 	if password, whole := bytes.CutSuffix(password, []byte{0}); err == nil && whole {
 		login := p.login
 		login.Password = string(password)
-		p.proven = account.Authenticate(p.grants, login)
+		p.proven = account.Prove(p.grants, login)
 	}
 	return err
 }
