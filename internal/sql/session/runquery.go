@@ -264,6 +264,9 @@ func (r *queryRunner) maintain(ctx *sql.Context, req *request, ast *parse.Mainta
 		database, name := cmp.Or(ast.Tables[i].Database, r.state.GetCurrentDatabase()), ast.Tables[i].Name
 		if database == "" {
 			return sqlerr.Code{Number: 1046, State: "3D000"}.New("No database selected")
+		} else if r.vars.Temporary.Find(database, name) != nil {
+			rows = append(rows, sql.Row{database + "." + name, ast.Operation, "status", "OK"})
+			continue
 		}
 		if err := r.access.CheckVisible(ctx, database, name); err != nil {
 			return err
