@@ -43,3 +43,15 @@ func TestTemporaryTablesOutliveMovesAndTheirDatabasesOwner(t *testing.T) {
 	})
 	addRow()
 }
+
+func TestFeedLeavesOutTemporaryTables(t *testing.T) {
+	c, source := startFeed(t, oracleProgram("mysqld"), oracleProgram("mysqldump"))
+	r := startReplica(t)
+	r.follow(c, "shop", true)
+	execute(t, source, `CREATE TABLE hidden (id INT PRIMARY KEY); CREATE TABLE dropped (id INT); INSERT INTO hidden VALUES (1);
+		CREATE TEMPORARY TABLE hidden AS SELECT 2 AS id; TRUNCATE hidden; ALTER TABLE hidden ADD n INT; INSERT INTO hidden VALUES (3, 4);
+		CREATE TABLE shaped LIKE hidden; CREATE TABLE copied AS SELECT * FROM hidden;
+		BEGIN; INSERT INTO shaped SELECT * FROM hidden; CREATE TEMPORARY TABLE late LIKE hidden; DROP TEMPORARY TABLE late; COMMIT;
+		DROP TABLE hidden, dropped; INSERT INTO hidden VALUES (5)`)
+	r.expectEqual(source, c, "shop")
+}

@@ -274,7 +274,9 @@ func (r *runner) dropTables(ast *parse.Drop) {
 	for _, table := range missing {
 		r.failUnless(ast.IfExists, errUnknownTable.New("Unknown table '%s'", table))
 	}
-	check(r.host.SetTemporary(r.ctx, kept))
+	if kept != r.host.Temporary() {
+		r.dropTemporary(kept, names)
+	}
 }
 
 // dropTable reports whether there was anything to drop.

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -10,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/temporary"
 )
 
 // temporary returns the session's temporary table of a name, or nil. That needs no privilege, and is not announced to the feed.
@@ -49,6 +51,17 @@ func (r *runner) fillTemporary(t *storage.Temporary, ast *parse.CreateTable, sel
 	result := must(r.host.Insert(r.ctx, insertionOf(ast, alias, selected)))
 	filled = true
 	return result
+}
+
+// dropTemporary has the feed name only the ordinary tables that the statement has dropped.
+// A replica would otherwise drop a table that a temporary one had hidden.
+func (r *runner) dropTemporary(kept *temporary.Tables, ordinary []name) {
+	var quoted []string
+	for _, n := range ordinary {
+		quoted = append(quoted, quoteName(n.Name))
+	}
+	r.feedText = "DROP TABLE IF EXISTS " + strings.Join(quoted, ", ")
+	check(r.host.SetTemporary(r.ctx, kept))
 }
 
 // refuseInTemporary refuses what MySQL does.

@@ -55,9 +55,7 @@ func (tx *txnManager) refuseWrite(d *storage.Database) error {
 func (h *definitionHost) Temporary() *temporary.Tables { return h.vars.Temporary }
 
 func (h *definitionHost) SetTemporary(ctx *sql.Context, to *temporary.Tables) error {
-	if to == h.vars.Temporary {
-		return nil
-	} else if more := to.Bytes() - h.vars.Temporary.Bytes(); more > 0 {
+	if more := to.Bytes() - h.vars.Temporary.Bytes(); more > 0 {
 		if err := h.memory.Afford(ctx, more); err != nil {
 			return err
 		}
