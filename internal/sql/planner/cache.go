@@ -40,6 +40,7 @@ type planKey struct {
 	database  string // the current one
 	settings  unique.Handle[string]
 	collation sql.CollationID // see ownCollation
+	session   uint16          // zero, unless it uses a temporary table
 	limit     int32           // @@sql_select_limit, if limited
 	limited   bool            // the query has been given that as its LIMIT
 	confined  bool

@@ -77,8 +77,6 @@ type Planner struct {
 	Access    *privilege.Checker
 	// AsOf is the time at which queries read, while a view that is read in the past calls a function. Otherwise it is nil.
 	AsOf any
-
-	own ownPlans
 }
 
 // Plan returns the plan of a SELECT or a write, from the cache if it is there, and the Env to run it in.

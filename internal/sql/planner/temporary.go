@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,8 +12,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
-// A temporary table hides what has its name, except from views and from AS OF. A plan that uses one is kept by its
-// session, and not in the Cache. A session that has any uses a plan only if each of its names still means the same.
+// A temporary table hides what has its name, except from views and from AS OF. A plan that uses one is cached
+// under a key of its own. A session that has any uses a plan only if each of its names still means the same.
 
 // meaning is a name that a temporary table could have, and the one that had it, or nil.
 type meaning struct {
@@ -25,21 +26,10 @@ func (m meaning) isAlias() bool {
 	return m.temporary != nil && !catalog.SameName(m.name, m.temporary.Stored().Name)
 }
 
-// maxOwnPlanBytes bounds a session's own plans.
-const maxOwnPlanBytes = 1 << 20
-
-type ownPlans struct {
-	all   map[planKey][]*Query
-	bytes int64
-}
-
-func (o *ownPlans) add(key planKey, q *Query, bytes int64) {
-	if o.all == nil || o.bytes+bytes > maxOwnPlanBytes {
-		*o = ownPlans{all: map[planKey][]*Query{}}
-	}
-	if others := o.all[key]; bytes <= maxOwnPlanBytes {
-		o.all[key], o.bytes = slices.Insert(others[:min(len(others), maxVariants-1)], 0, q), o.bytes+bytes
-	}
+// ownKey keeps the plans of different sessions from pushing each other out. It need not be unique.
+func (pl *Planner) ownKey(key planKey) planKey {
+	key.session = uint16(pl.Session.ID()%math.MaxUint16) + 1
+	return key
 }
 
 // variants returns the plans under a key whose names mean to the session what they did to them.
@@ -49,15 +39,15 @@ func (pl *Planner) variants(key planKey) []*Query {
 	if tables == nil {
 		return shared
 	}
-	return slices.DeleteFunc(slices.Concat(pl.own.all[key], shared), func(q *Query) bool {
+	own, _ := pl.Cache.plans.Get(pl.ownKey(key))
+	return slices.DeleteFunc(slices.Concat(own, shared), func(q *Query) bool {
 		return slices.ContainsFunc(q.meanings, func(m meaning) bool { return tables.Find(m.database, m.name) != m.temporary })
 	})
 }
 
 func (pl *Planner) keep(key planKey, q, replaced *Query, bytes int64) {
 	if slices.ContainsFunc(q.meanings, func(m meaning) bool { return m.temporary != nil }) {
-		pl.own.add(key, q, bytes)
-		return
+		key = pl.ownKey(key)
 	}
 	q.cached = true
 	pl.Cache.add(key, q, replaced, bytes)

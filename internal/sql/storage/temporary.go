@@ -23,6 +23,7 @@ type Temporary struct {
 	*Table
 	keys     txn.Private
 	lastAuto uint64
+	log      *exportLog
 	exports  int // how often the table had been exported when this version, or the one that it comes from, was
 }
 
@@ -34,7 +35,10 @@ type privateState struct {
 	ids    *sequence.Counter
 	auto   *sequence.Counter
 	autoOf catalog.Counter
+}
 
+// exportLog is shared by the versions too, but is kept from cached plans, which outlast the table.
+type exportLog struct {
 	exports    int
 	unexported txn.Changes // in any version since the last export
 }
@@ -43,7 +47,7 @@ type privateState struct {
 const temporaryCounters = 1 << 39
 
 func newPrivate(name string, id uint64) *Database {
-	return &Database{name: name, private: &privateState{id: id, ids: sequence.InMemory(0), unexported: txn.Changes{All: true}}}
+	return &Database{name: name, private: &privateState{id: id, ids: sequence.InMemory(0)}}
 }
 
 // NewTemporary has define make the one table of a new database, which has d's name and collation.
@@ -58,7 +62,7 @@ func (d *Database) NewTemporary(ctx *sql.Context, define func(in *Database)) (*T
 	}
 	define(in)
 	in.private.defining = nil
-	return in.versionIn(tx, 0), nil
+	return in.versionIn(tx, &exportLog{unexported: txn.Changes{All: true}}, 0), nil
 }
 
 // IsTemporary reports whether d is that of a Temporary.
@@ -92,13 +96,13 @@ func (t *Temporary) After(tx *txn.Txn) *Temporary {
 	if !tx.Wrote() {
 		return t
 	}
-	return t.db.versionIn(tx, t.exports)
+	return t.db.versionIn(tx, t.log, t.exports)
 }
 
-func (d *Database) versionIn(tx *txn.Txn, exports int) *Temporary {
+func (d *Database) versionIn(tx *txn.Txn, log *exportLog, exports int) *Temporary {
 	keys, changes := tx.Outcome()
-	d.private.unexported.Add(changes, keys.Len())
-	t := &Temporary{keys: keys, exports: exports}
+	log.unexported.Add(changes, keys.Len())
+	t := &Temporary{keys: keys, log: log, exports: exports}
 	err := each(tx.Scan(context.Background(), catalog.Entries, kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
 		e, err := d.cachedEntry(key, stored)
 		if err == nil {
@@ -126,16 +130,15 @@ type TemporaryUpdate struct {
 // Export returns what the other node lacks of t, and takes it that this arrives.
 func (t *Temporary) Export(whole bool) TemporaryUpdate {
 	p := t.db.private
-	changes := p.unexported
-	changes.All = changes.All || whole || t.exports != p.exports
+	changes := t.log.unexported
+	changes.All = changes.All || whole || t.exports != t.log.exports
 	t.agree()
 	return TemporaryUpdate{p.id, p.ids.Last(), t.lastAuto, t.db.name, changes.All, t.keys.Writes(changes)}
 }
 
 func (t *Temporary) agree() {
-	p := t.db.private
-	p.exports++
-	t.exports, p.unexported = p.exports, txn.Changes{}
+	t.log.exports++
+	t.exports, t.log.unexported = t.log.exports, txn.Changes{}
 }
 
 // ID is the same for all versions of the table, on all nodes.
@@ -145,11 +148,12 @@ func (t *Temporary) ID() uint64 { return t.db.private.id }
 func (u *TemporaryUpdate) Apply(ctx context.Context, to *Temporary) (*Temporary, error) {
 	var d *Database
 	var tx *txn.Txn
+	log := new(exportLog)
 	switch {
 	case u.Whole:
 		d, tx = newPrivate(u.Database, u.ID), new(txn.Private).Begin(nil)
-	case to != nil && to.exports == to.db.private.exports:
-		d, tx = to.db, to.Begin(nil)
+	case to != nil && to.exports == to.log.exports:
+		d, tx, log = to.db, to.Begin(nil), to.log
 	default:
 		return nil, fmt.Errorf("changes to a version of temporary table %x that this node does not have", u.ID)
 	}
@@ -159,7 +163,7 @@ func (u *TemporaryUpdate) Apply(ctx context.Context, to *Temporary) (*Temporary,
 		}
 	}
 	d.private.ids.Pass(u.LastID)
-	t := d.versionIn(tx, 0)
+	t := d.versionIn(tx, log, 0)
 	t.lastAuto = u.LastAuto
 	t.agree()
 	return t, nil
