@@ -1,6 +1,21 @@
 package cluster_test
 
-import "testing"
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+)
+
+// begun counts the calls of HAS_BEGUN(), which show that a statement is running, and not just being planned.
+var begun atomic.Int64
+
+func init() {
+	expr.Define(&expr.Function{Name: "has_begun", Result: expr.ReturnsText(1), Traits: expr.Varies, Eval: func(*expr.Arguments) any {
+		begun.Add(1)
+		return ""
+	}})
+}
 
 var writingFunction = []string{
 	"create table log (x int)", "create function note() returns int begin insert into log values (1); return 1; end",
@@ -9,15 +24,15 @@ var writingFunction = []string{
 
 func TestAQueryThatWritesThroughAFunctionIsInDoubtWhenItsOwnerIsLost(t *testing.T) {
 	r := newRig(t, nil)
-	// The named lock shows that a statement is running, and not just being planned.
-	const waits = "do get_lock(connection_id(), 0), sleep(600);"
-	admin := r.dial("b", "root@/d").must(
+	const waits = "do has_begun(), sleep(600);"
+	r.dial("b", "root@/d").must(
 		"create function bump() returns int begin "+waits+" update t set v = v + 1; return 1; end", "create view bumps as select bump() n",
 		"create function peek() returns int begin "+waits+" return (select v from t); end", "create view peeks as select peek() n")
 	start := func(query string) <-chan string {
 		c := r.dial("a", "root@/d").must("prepare s from 'select n from bumps'")
-		id, outcome := c.run("select connection_id()"), c.start(query)
-		eventually(t, query+" runs", func() bool { return admin.run("select is_free_lock"+id) == "(0)" })
+		before := begun.Load()
+		outcome := c.start(query)
+		eventually(t, query+" runs", func() bool { return begun.Load() > before })
 		return outcome
 	}
 	inDoubt := []<-chan string{start("select bump()"), start("select n from bumps"), start("do bump()"), start("set @x = (select n from bumps)"), start("execute s")}
