@@ -204,6 +204,7 @@ func (m matcher) step(pattern string) (first rune, rest string) {
 func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 	ctx, order := env.Ctx, stringOrderOf(m.collation).in(env)
 	var retryText, retryPattern string
+	var retryFirst rune // of retryPattern
 	for steps := 1; text != ""; steps++ {
 		if steps%4096 == 0 && ctx.Err() != nil {
 			return false, ctx.Err()
@@ -214,6 +215,8 @@ func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 				if restOfPattern == "" {
 					return true, nil
 				}
+				retryFirst, _ = m.step(restOfPattern)
+				text = order.skipUnlike(text, retryFirst)
 				pattern, retryText, retryPattern = restOfPattern, text, restOfPattern
 				continue
 			}
@@ -226,9 +229,24 @@ func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 			return false, nil
 		}
 		_, retryText = m.cut(retryText)
+		retryText = order.skipUnlike(retryText, retryFirst)
 		text, pattern = retryText, retryPattern
 	}
 	return strings.TrimLeft(pattern, "%") == "", nil
+}
+
+// skipUnlike drops the ASCII characters at the start of a text that cannot match a step of a pattern.
+func (o *stringOrder) skipUnlike(text string, wanted rune) string {
+	if wanted < 0 || text == "" || text[0] >= utf8.RuneSelf {
+		return text
+	}
+	weight := o.weigh(wanted)
+	for i := range len(text) {
+		if c := text[i]; c >= utf8.RuneSelf || o.ascii[c] == weight {
+			return text[i:]
+		}
+	}
+	return ""
 }
 
 // prefix returns the first characters of every match, and whether it has no others.
