@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"bytes"
 	"io"
 	"iter"
 	"regexp"
@@ -74,6 +75,7 @@ type searcher struct {
 	looksBack     bool           // it has ^ or \b
 	asciiOnly     bool           // it has something that Go knows only for ASCII
 	seeksEnd      bool           // it has $, which ICU also finds before a last line break
+	needed        []byte         // ASCII that every match has, in lower case
 }
 
 func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
@@ -114,7 +116,7 @@ func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
 		return errRegexp.New("The regular expression is invalid, or not supported: %.200s", err)
 	}
 	parsed, _ := syntax.Parse(pattern.String(), syntax.Perl)
-	s.steps = countSteps(parsed)
+	s.steps, s.needed = countSteps(parsed), neededBy(parsed)
 	// The matcher has up to two threads for each step, and each has the start and the end of every group.
 	if err = a.Env.afford(2 * s.steps * int64(s.compiled.NumSubexp()) * 2 * 8); err != nil {
 		s.compiled = nil
@@ -267,10 +269,43 @@ func (t *interruptibleText) ReadRune() (rune, int, error) {
 
 func (s *searcher) like(a *Arguments) any {
 	_, text, ok := s.begin(a, 1)
-	if ok && s.isBrief(text) {
+	if ok = ok && s.mayMatch(text); ok && s.isBrief(text) {
 		return truthOf(s.compiled.MatchString(text))
 	}
 	return truthOf(ok && s.firstMatch(a, s.compiled, text) != nil)
+}
+
+// mayMatch rules out most short texts by a search for bytes. Go's matcher makes one only for a prefix whose case counts.
+func (s *searcher) mayMatch(text string) bool {
+	var lowered [1024]byte
+	if len(s.needed) == 0 || len(text) > len(lowered) {
+		return true
+	}
+	for i := range len(text) {
+		lowered[i] = text[i] | lowerCaseBit
+	}
+	// Outside ASCII, only the Kelvin sign and the long s are another case of something in it.
+	return bytes.Contains(lowered[:len(text)], s.needed) || strings.Contains(text, "\u212a") || strings.Contains(text, "\u017f")
+}
+
+// lowerCaseBit makes a letter's two cases alike. That it does so to other pairs only lets more texts reach the matcher.
+const lowerCaseBit = 'a' - 'A'
+
+// neededBy returns the longest ASCII literal that it finds to be in every match, with lowerCaseBit set.
+func neededBy(re *syntax.Regexp) (needed []byte) {
+	switch re.Op {
+	case syntax.OpLiteral:
+		for i := 0; i < len(re.Rune) && re.Rune[i] < utf8.RuneSelf; i++ {
+			needed = append(needed, byte(re.Rune[i])|lowerCaseBit)
+		}
+	case syntax.OpConcat, syntax.OpCapture, syntax.OpPlus:
+		for _, sub := range re.Sub {
+			if literal := neededBy(sub); len(literal) > len(needed) {
+				needed = literal
+			}
+		}
+	}
+	return needed
 }
 
 func (s *searcher) position(a *Arguments) any {
