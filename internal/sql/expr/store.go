@@ -194,6 +194,10 @@ func (x value) storedWhole() (n integer, fits bool, misfit *Misfit) {
 		return n, true, nil
 	} else if raw, _ := asString(x.v); isHexadecimal(x.t) && len(strings.TrimLeft(raw, "\x00")) > 8 {
 		return integer{abs: math.MaxUint64}, false, nil
+	} else if kindOf(x.t) == kindText {
+		if abs, err := strconv.ParseUint(raw, 10, 64); err == nil { // as in most fields of a file
+			return integer{abs: abs}, true, nil
+		}
 	}
 	x, misfit = x.inWholeSeconds().storedNumber("integer")
 	if _, isText := x.v.(string); isText {
