@@ -16,7 +16,7 @@ import (
 
 // These are the specifiers of DATE_FORMAT that Go has a layout for, and those that stand for several.
 var (
-	layouts   = map[byte]string{'a': "Mon", 'b': "Jan", 'c': "1", 'd': "02", 'e': "2", 'j': "002", 'M': "January", 'm': "01", 'W': "Monday", 'Y': "2006", 'y': "06"}
+	layouts   = [256]string{'a': "Mon", 'b': "Jan", 'c': "1", 'd': "02", 'e': "2", 'j': "002", 'M': "January", 'm': "01", 'W': "Monday", 'Y': "2006", 'y': "06"}
 	shorthand = strings.NewReplacer("%%", "%%", "%T", "%H:%i:%s", "%r", "%h:%i:%s %p")
 	weekModes = map[byte]int{'U': 0, 'u': 1, 'V': 2, 'X': 2, 'v': 3, 'x': 3}
 )
@@ -62,8 +62,10 @@ func formatSpan(a *Arguments) any {
 
 // formatMoment returns nil if the layout is empty, or asks the zero date what it cannot tell.
 func formatMoment(layout string, dateField func(specifier byte) string, clock time.Duration) any {
-	if layout = shorthand.Replace(layout); layout == "" {
+	if layout == "" {
 		return nil
+	} else if strings.Contains(layout, "T") || strings.Contains(layout, "r") {
+		layout = shorthand.Replace(layout)
 	}
 	var text strings.Builder
 	for i := 0; i < len(layout); i++ {
