@@ -2,10 +2,12 @@ package document
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -98,8 +100,28 @@ func invert(b []byte) []byte {
 	return b
 }
 
-// Compare orders two documents.
-func Compare(a, b any) int { return bytes.Compare(AppendKey(nil, a), AppendKey(nil, b)) }
+// Compare orders two documents, as their keys do.
+func Compare(a, b any) int {
+	if x, ok := a.(string); ok {
+		if y, ok := b.(string); ok {
+			return strings.Compare(x, y)
+		}
+	} else if x, ok := exactFloat(a); ok {
+		if y, ok := exactFloat(b); ok {
+			return cmp.Compare(x, y)
+		}
+	}
+	return bytes.Compare(AppendKey(nil, a), AppendKey(nil, b))
+}
+
+// exactFloat returns a number as a float, if it is in the range in which a float holds every integer.
+func exactFloat(v any) (f float64, ok bool) {
+	f, ok = v.(float64)
+	if n, isInteger := v.(int64); isInteger {
+		f, ok = float64(n), true
+	}
+	return f, ok && math.Abs(f) < 1<<53
+}
 
 // Contains is JSON_CONTAINS. That may take quadratic time, so it gives up, with false, once ctx is done.
 func Contains(ctx context.Context, target, candidate any) bool {

@@ -56,10 +56,21 @@ func (p Path) Values(doc any) (values []any) {
 			return nil
 		}
 	}
+	if len(p) == 0 {
+		return []any{doc}
+	}
 	for _, place := range p.Find(&Place{Value: doc}) {
 		values = append(values, place.Value)
 	}
 	return values
+}
+
+// FirstMember returns the name of the member with which the path begins, if it begins with one.
+func (p Path) FirstMember() (name string, ok bool) {
+	if len(p) == 0 {
+		return "", false
+	}
+	return p[0].name, p[0].kind == member
 }
 
 // step follows a leg that names one member or one cell.

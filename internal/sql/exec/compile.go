@@ -16,6 +16,8 @@ type compiler struct {
 	ctes      map[*plan.CTE]*cte
 	err       error // the first
 
+	scansDocuments bool
+
 	// These describe where the node that is being compiled stands.
 	repeated bool         // it may run many times
 	limited  bool         // a Limit may take only its first few rows
@@ -38,6 +40,8 @@ func (c *compiler) compile(n plan.Node, above plan.ColumnSet) operator {
 	defer func(repeated, limited bool) { c.repeated, c.limited = repeated, limited }(c.repeated, c.limited)
 	if with, ok := n.(*plan.With); ok {
 		c.declare(with)
+	} else if scan, ok := n.(*plan.Scan); ok && readsDocuments(scan) {
+		c.scansDocuments = true
 	}
 	below := above
 	for _, e := range n.Exprs() {

@@ -55,6 +55,9 @@ func Compile(st *plan.Statement, options *Options) (*Program, error) {
 		results = plan.SetOf(st.Root.Outputs()...)
 	}
 	c.program.root = c.compile(st.Root, results)
+	if c.scansDocuments {
+		c.program.root = parsing(c.program.root, results.IDs())
+	}
 	return c.program, c.err
 }
 

@@ -2,12 +2,14 @@ package exec
 
 import (
 	"math"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -27,6 +29,24 @@ func scan(n *plan.Scan, above *plan.Filter) operator {
 			x.Examined++
 			if err := x.step(); err != nil {
 				return err
+			}
+			return yield()
+		})
+	}
+}
+
+func readsDocuments(n *plan.Scan) bool {
+	return slices.ContainsFunc(n.Columns, func(c plan.ScanColumn) bool { return types.IsJSON(n.Table.Schema().Columns[c.Ordinal].Type) })
+}
+
+// parsing keeps a row.Unparsed from leaving the statement as one of its results.
+func parsing(input operator, results columns) operator {
+	return func(x *execution, yield func() error) error {
+		return input(x, func() (err error) {
+			for _, id := range results {
+				if x.Columns[id], err = row.Parsed(x.Ctx, x.Columns[id]); err != nil {
+					return err
+				}
 			}
 			return yield()
 		})

@@ -5,9 +5,11 @@ import (
 	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -93,6 +95,8 @@ func addValueBytes(bytes *int64, v any, depth int) {
 		*bytes += int64(len(v))
 	case types.JSONDocument:
 		addValueBytes(bytes, v.Val, depth+1)
+	case *row.Unparsed: // which may yet be parsed, and then keeps about a third of what that takes
+		*bytes += int64(len(v.Text())) + parsedBytes(encodings.BytesToString(v.Text()))/3
 	case document.Typed:
 		addValueBytes(bytes, v.Value, depth)
 	case sql.AnyWrapper:

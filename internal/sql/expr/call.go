@@ -72,7 +72,10 @@ func (c *call) Eval(env *Env) (any, error) {
 
 func (a *Arguments) run() any {
 	f := a.call.f
-	for _, e := range a.call.args {
+	if f.Traits&seeks != 0 {
+		a.takeUnparsed()
+	}
+	for _, e := range a.call.args[len(a.values):] {
 		v, err := e.Eval(a.Env)
 		_, unread := v.(sql.AnyWrapper)
 		if err == nil && f.Traits&lazy == 0 {

@@ -57,6 +57,7 @@ const (
 
 	truthValued // the result is a condition
 	lazy        // a large argument is not fetched
+	seeks       // the first argument may be a *row.Unparsed
 )
 
 // Result settles the type of a call.

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -40,16 +41,16 @@ var (
 var jsonFunctions = []*Function{
 	{"json_array", "[x*", toJSON, TakesNull, nil, jsonArray},
 	{"json_object", "[sx**", toJSON, TakesNull, nil, jsonObject},
-	{"json_extract", "js*", toJSON, MayBeNull, nil, extract},
-	{"json_value", "j[ss", Result{"text, or the type that it names", settleValue}, MayBeNull, nil, scalarAt},
-	{"json_keys", "j[s", toJSON, MayBeNull, nil, jsonKeys},
-	{"json_length", "j[s", toInt64, MayBeNull, nil, jsonLength},
+	{"json_extract", "js*", toJSON, MayBeNull | seeks, nil, extract},
+	{"json_value", "j[ss", Result{"text, or the type that it names", settleValue}, MayBeNull | seeks, nil, scalarAt},
+	{"json_keys", "j[s", toJSON, MayBeNull | seeks, nil, jsonKeys},
+	{"json_length", "j[s", toInt64, MayBeNull | seeks, nil, jsonLength},
 	{"json_depth", "j", toInt64, 0, nil, func(a *Arguments) any { return levels(a.document(0)) }},
 	{"json_type", "j", jsonText, 0, nil, jsonType},
 	{"json_valid", "x", toInt64, truthValued, nil, jsonValid},
-	{"json_contains", "jj[s", toInt64, truthValued | MayBeNull, nil, contains},
+	{"json_contains", "jj[s", toInt64, truthValued | MayBeNull | seeks, nil, contains},
 	{"json_contains_path", "jss*", toInt64, truthValued | TakesNull | MayBeNull, nil, containsPath},
-	{"json_overlaps", "jj", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(document.Overlaps(a.document(0), a.document(1))) }},
+	{"json_overlaps", "jj", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(document.Overlaps(a.sought(0), a.sought(1))) }},
 	{"json_search", "jss[ss*", Result{"JSON", settleSearch}, TakesNull | MayBeNull, nil, search},
 	{"json_set", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Set)},
 	{"json_insert", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Insert)},
@@ -87,6 +88,44 @@ func (a *Arguments) document(i int) any {
 	}
 	a.keep(types.JSONDocument{Val: doc})
 	return doc
+}
+
+// takeUnparsed takes the first argument as a scan has left it, if that is unparsed.
+func (a *Arguments) takeUnparsed() {
+	if column, ok := a.call.args[0].(*Column); ok {
+		if stored, ok := a.Env.Columns[column.ID].(*row.Unparsed); ok {
+			a.values = append(a.values, stored)
+		}
+	}
+}
+
+// searched reads the first argument of a function that seeks. The result is only for find.
+func (a *Arguments) searched() any {
+	if stored, ok := a.values[0].(*row.Unparsed); ok {
+		return stored
+	}
+	return a.document(0)
+}
+
+// sought is document for what is looked for in each row. A short text that stays the same is parsed once in an execution.
+func (a *Arguments) sought(i int) any {
+	const shortBytes = 256
+	text, _ := a.values[i].(string)
+	if text == "" || len(text) > shortBytes {
+		return a.document(i)
+	}
+	type parsed struct {
+		text string
+		doc  any
+	}
+	kept := State[parsed](a.Env, &a.call.args[i])
+	if text != kept.text {
+		doc := a.document(i)
+		if a.err == nil {
+			*kept = parsed{text, doc}
+		}
+	}
+	return kept.doc
 }
 
 // ConditionAsBoolean makes a condition true or false, and not 1 or 0, in a document. That is settled
@@ -172,6 +211,14 @@ const placeFactor = 12
 
 // find returns the parts of a document that a path leads to. One with a wildcard may visit them all.
 func (a *Arguments) find(doc any, path document.Path) []any {
+	if stored, ok := doc.(*row.Unparsed); ok {
+		part, rest, found, err := stored.Narrow(a.Env.Ctx, path)
+		a.Fail(err)
+		if !found {
+			return nil
+		}
+		doc, path = part, rest
+	}
 	if path.Plural() {
 		a.Fail(a.Env.afford(placeFactor * ValueBytes(doc)))
 	}
@@ -213,21 +260,20 @@ func jsonObject(a *Arguments) any {
 }
 
 func extract(a *Arguments) any {
-	doc, plural := a.document(0), len(a.values) > 2
-	var found []any
-	for i := 1; i < len(a.values) && a.proceeds() && a.reserve(cellBytes*int64(len(found))); i++ {
-		path := a.path(i)
-		found, plural = append(found, a.find(doc, path)...), plural || path.Plural()
+	doc, first := a.searched(), a.path(1)
+	found := a.find(doc, first)
+	for i := 2; i < len(a.values) && a.proceeds() && a.reserve(cellBytes*int64(len(found))); i++ {
+		found = append(found, a.find(doc, a.path(i))...)
 	}
-	return a.gather(found, plural)
+	return a.gather(found, len(a.values) > 2 || first.Plural())
 }
 
 // part returns the first argument, or what the second leads to in it.
 func (a *Arguments) part(path func(int) document.Path) (doc any, ok bool) {
-	if len(a.values) == 1 {
-		return a.document(0), true
+	doc, wanted := a.searched(), document.Path{}
+	if len(a.values) > 1 {
+		wanted = path(1)
 	}
-	doc, wanted := a.document(0), path(1)
 	found, ok := a.gather(a.find(doc, wanted), wanted.Plural()).(types.JSONDocument)
 	return found.Val, ok
 }
@@ -283,10 +329,11 @@ func settleValue(d *draft) sql.Type {
 }
 
 func scalarAt(a *Arguments) any {
-	found := []any{a.document(0)}
+	doc, path := a.searched(), document.Path{}
 	if len(a.values) > 1 {
-		found = a.find(found[0], a.path(1))
+		path = a.path(1)
 	}
+	found := a.find(doc, path)
 	if len(found) != 1 || found[0] == nil {
 		return nil
 	} else if kindOf(a.call.t) == kindJSON {

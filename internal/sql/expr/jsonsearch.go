@@ -11,10 +11,11 @@ import (
 )
 
 func contains(a *Arguments) any {
-	target, candidate := []any{a.document(0)}, a.document(1)
+	doc, candidate, path := a.searched(), a.sought(1), document.Path{}
 	if len(a.values) > 2 {
-		target = a.find(target[0], a.singularPath(2))
+		path = a.singularPath(2)
 	}
+	target := a.find(doc, path)
 	if len(target) == 0 {
 		return nil
 	}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/row"
 )
 
 // Column is a reference to a column.
@@ -30,7 +32,7 @@ type Column struct {
 	Extreme sql.Type
 }
 
-func (c *Column) Eval(env *Env) (any, error) { return env.Columns[c.ID], nil }
+func (c *Column) Eval(env *Env) (any, error) { return row.Parsed(env.Ctx, env.Columns[c.ID]) }
 func (c *Column) Type() sql.Type             { return c.T }
 func (c *Column) Nullable() bool             { return c.Null }
 func (c *Column) Children() []Expr           { return nil }

@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"strings"
@@ -194,8 +193,8 @@ func stringOrderOf(collation sql.CollationID) *stringOrder {
 func newStringOrder(collation sql.CollationID, sorter sql.CollationSorter) *stringOrder {
 	t := stringType(collation, unbounded)
 	keys, _ := sortkey.For(t)
-	o := &stringOrder{keys: keys.WeighedBy(sorter), whole: sortkey.WholeStrings(t), sorter: sorter, pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
-	o.charset = collation.CharacterSet()
+	o := &stringOrder{whole: sortkey.WholeStrings(t), sorter: sorter, pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
+	o.charset, o.keys = collation.CharacterSet(), keys.WeighedBy(func(c rune) int32 { return int32(o.weigh(c)) })
 	for c := range o.ascii {
 		o.ascii[c] = uint32(sorter(rune(c)))
 	}
@@ -302,24 +301,33 @@ func (o *stringOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
 type documentOrder struct{}
 
 func (o documentOrder) Compare(env *Env, a, b any) (int, error) {
-	x, err := o.AppendKey(env, nil, a)
+	x, err := o.open(env, a)
 	if err != nil {
 		return 0, err
 	}
-	y, err := o.AppendKey(env, nil, b)
-	return bytes.Compare(x, y), err
+	y, err := o.open(env, b)
+	if err != nil {
+		return 0, err
+	}
+	return document.Compare(x, y), nil
 }
 
 func (o documentOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	doc, err := o.open(env, v)
+	if err != nil || v == nil {
+		return append(dst, sortkey.BelowNull...), err
+	}
+	return document.AppendKey(append(dst, sortkey.AboveNull...), doc), nil
+}
+
+// open returns the document of a value, once there is room for its key.
+func (documentOrder) open(env *Env, v any) (any, error) {
 	v, err := fetch(env, v)
 	if err == nil {
 		err = env.afford(ValueBytes(v))
 	}
-	if err != nil || v == nil {
-		return append(dst, sortkey.BelowNull...), err
-	}
 	if doc, ok := v.(types.JSONDocument); ok {
 		v = doc.Val
 	}
-	return document.AppendKey(append(dst, sortkey.AboveNull...), v), nil
+	return v, err
 }

@@ -3,7 +3,6 @@ package row
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -30,10 +29,20 @@ type slot struct {
 const Skip = -1
 
 // Decoder returns a Decoder whose rows hold the columns with these ordinals, each once.
-func (f *Format) Decoder(ordinals []int) *Decoder { return f.DecoderFrom(0, ordinals) }
+func (f *Format) Decoder(ordinals []int) *Decoder { return f.decoder(0, ordinals) }
 
-// DecoderFrom is Decoder for rows that have so many other values first.
+// DecoderFrom is Decoder for a scan, whose rows have so many other values first. It leaves documents Unparsed.
 func (f *Format) DecoderFrom(first int, ordinals []int) *Decoder {
+	d := f.decoder(first, ordinals)
+	for i, s := range d.slots {
+		if s.kind == kindJSON {
+			d.slots[i].kind = kindUnparsed
+		}
+	}
+	return d
+}
+
+func (f *Format) decoder(first int, ordinals []int) *Decoder {
 	d := &Decoder{width: first + len(ordinals), slots: make([]slot, 0, len(f.columns)+1)}
 	for position, i := range ordinals {
 		if i == Skip {
@@ -67,7 +76,7 @@ func (d *Decoder) DecodeInto(ctx context.Context, r sql.Row, data []byte, refs [
 	}
 	for _, fields := range [...][]byte{d.fills, data} {
 		if err := d.decodeFields(ctx, r, fields, refs, blobs); err != nil {
-			return Failed(ctx, fmt.Errorf("malformed row: %w", err))
+			return malformed(ctx, err)
 		}
 	}
 	return nil
@@ -118,7 +127,7 @@ func (d *Decoder) decodeFields(ctx context.Context, r sql.Row, fields []byte, re
 		case wire == wireBytes && !s.kind.isNumber():
 			r[s.position], err = s.kind.fromBytes(ctx, b)
 		case wire == wireBlob && s.kind.canBeLarge() && n < uint64(len(refs)):
-			r[s.position] = s.kind.fromBlob(refs[n], blobs)
+			r[s.position] = min(s.kind, kindJSON).fromBlob(refs[n], blobs) // which is not parsed yet in any case
 		default:
 			err = errWrongWire
 		}

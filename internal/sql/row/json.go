@@ -101,14 +101,12 @@ func WithoutTypes(ctx context.Context, v any) (_ any, changed bool, err error) {
 // every number, which would round an id that JSON_OBJECT had kept exact.
 func ParseJSON(stored []byte) (types.JSONDocument, error) {
 	text, letters, typed := bytes.Cut(stored, []byte{endOfText})
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	var v any
-	if err := decoder.Decode(&v); err != nil {
-		return types.JSONDocument{}, err
-	}
-	if !typed {
-		return types.JSONDocument{Val: parseNumbers(v)}, nil
+	r := jsonReader{rest: text, rawNumbers: typed}
+	v := r.value(0)
+	if r.err != nil {
+		return types.JSONDocument{}, r.err
+	} else if !typed {
+		return types.JSONDocument{Val: v}, nil
 	}
 	scalars := 0
 	v = document.MapScalars(v, func(v any) any {
@@ -124,12 +122,15 @@ func ParseJSON(stored []byte) (types.JSONDocument, error) {
 	return types.JSONDocument{Val: v}, nil
 }
 
-// restoreType takes a scalar as the decoder gives it.
+// restoreType takes a scalar as the reader gives it.
 func restoreType(v any, t document.Type) any {
 	number, isNumber := v.(json.Number)
 	switch {
+	case t == untyped && isNumber:
+		f, _ := number.Float64()
+		return exactNumber([]byte(number), f)
 	case t == untyped:
-		return parseNumbers(v)
+		return v
 	case isNumber && t == document.Signed:
 		v, _ = number.Int64()
 	case isNumber && t == document.Unsigned:
@@ -159,7 +160,7 @@ func needsCare(text []byte) bool {
 	const exactDigits = 15
 	digits := 0
 	for _, c := range text {
-		if digits > 0 && (c == '.' || c == 'e' || c == 'E') {
+		if digits > 0 && marksDouble(c) {
 			return true
 		} else if c < '0' || c > '9' {
 			digits = 0
@@ -173,34 +174,24 @@ func needsCare(text []byte) bool {
 	return false
 }
 
-func parseNumbers(v any) any {
-	switch v := v.(type) {
-	case map[string]any:
-		for name, member := range v {
-			v[name] = parseNumbers(member)
-		}
-	case []any:
-		for i, element := range v {
-			v[i] = parseNumbers(element)
-		}
-	case json.Number:
-		f, _ := v.Float64()
-		if f > -exactInFloat && f < exactInFloat {
-			if f == math.Trunc(f) && strings.ContainsAny(string(v), ".eE") {
-				return WholeDouble(f)
-			}
-			return f
-		}
-		if n, err := v.Int64(); err == nil {
-			return n
-		}
-		if n, err := strconv.ParseUint(string(v), 10, 64); err == nil {
-			return n
+// exactNumber returns a number as a document holds it, given its text and the nearest float.
+func exactNumber(text []byte, f float64) any {
+	if f > -exactInFloat && f < exactInFloat {
+		if f == math.Trunc(f) && slices.ContainsFunc(text, marksDouble) {
+			return WholeDouble(f)
 		}
 		return f
 	}
-	return v
+	if n, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		return n
+	}
+	if n, err := strconv.ParseUint(string(text), 10, 64); err == nil {
+		return n
+	}
+	return f
 }
+
+func marksDouble(c byte) bool { return c == '.' || c == 'e' || c == 'E' }
 
 // WholeDouble returns a whole number, smaller than exactInFloat, as a document holds a double. A float would print as an integer.
 func WholeDouble(f float64) *apd.Decimal {

@@ -49,6 +49,7 @@ const (
 	kindString
 	kindBytes
 	kindJSON
+	kindUnparsed // kindJSON, as a scan reads it
 )
 
 func (k kind) isNumber() bool   { return k < kindDecimal }
@@ -99,6 +100,8 @@ func toNumber(v any) (kind, int64) {
 		return kindString, 0
 	case []byte, largeBytes:
 		return kindBytes, 0
+	case *Unparsed:
+		return kindUnparsed, 0
 	case sql.JSONWrapper:
 		return kindJSON, 0
 	}
@@ -153,6 +156,8 @@ func toBytes(ctx context.Context, v any) ([]byte, error) {
 		return v, nil
 	case *apd.Decimal:
 		return decimalBytes(v), nil
+	case *Unparsed:
+		return v.stored, nil
 	case interface{ blob() *large }:
 		return v.blob().read(ctx)
 	case sql.JSONWrapper:
@@ -178,6 +183,8 @@ func (k kind) fromBytes(ctx context.Context, b []byte) (any, error) {
 		return d, nil
 	case kindJSON:
 		return ParseJSON(b)
+	case kindUnparsed:
+		return &Unparsed{stored: bytes.Clone(b)}, nil
 	case kindGeometry:
 		return parseGeometry(ctx, b)
 	}

@@ -23,7 +23,7 @@ type Packer struct {
 }
 
 const (
-	packedNull = kindJSON + 1 + iota
+	packedNull = kindUnparsed + 1 + iota
 	packedFalse
 	packedTrue
 	packedInt
@@ -94,7 +94,7 @@ func (p *Packer) appendStored(dst []byte, v any) []byte {
 	case unknown, kindJSON:
 		p.kept = append(p.kept, v)
 		return binary.AppendUvarint(append(dst, byte(packedKept)), uint64(len(p.kept)-1))
-	case kindDecimal, kindBytes, kindGeometry:
+	case kindDecimal, kindBytes, kindGeometry, kindUnparsed:
 		data, _ := toBytes(context.Background(), v) // these read nothing, and cannot fail
 		return codec.AppendBytes(append(dst, byte(k)), data)
 	}
@@ -140,7 +140,7 @@ func (p *Packer) Read(in *codec.Reader) any {
 		return object
 	case packedKept:
 		return p.kept[in.Uvarint()]
-	case kindString, kindDecimal, kindBytes, kindGeometry:
+	case kindString, kindDecimal, kindBytes, kindGeometry, kindUnparsed:
 		v, err := k.fromBytes(context.Background(), in.Bytes())
 		if err != nil {
 			in.Fail(err)
