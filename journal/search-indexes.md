@@ -40,6 +40,8 @@ Of 12,800 generated queries, MySQL judged 10,781, and 2,287 of those by their ro
 MySQL keys an element by its cast, so an index changes answers: with one on dates, a date equals its text. Nor can a cast serve as a filter, as `1` and `1.0` are equal and their texts are not.
 So the key is that by which the JSON functions compare, and the declared type only limits writes. 10,000 generated queries, of which 5,156 used an index, agreed with scans and with MySQL without its index.
 
+A planted bug that went uncaught showed that an index on `doc->'$.tags'` was used only by connections in the default collation, which the Go driver's is not: the two paths counted as different constants. A path's collation is now overlooked, for ordinary indexes too.
+
 ## Speed
 A million rows of 4 to 14 words from 50,000, and 3 tags from 5,000, both Zipf. These are ms of the server's CPU for a query, the least and most of three alternating runs on a loaded machine. The rows were the same.
 

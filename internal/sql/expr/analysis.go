@@ -139,8 +139,19 @@ func sameShape(a, b Expr, constants *[][2]Expr) bool {
 		*constants = append(*constants, [2]Expr{a, b})
 		return sameConstant(value{x, a.Type()}, value{y, b.Type()})
 	}
-	return reflect.TypeOf(a) == reflect.TypeOf(b) && sameNode(a, b) &&
-		slices.EqualFunc(a.Children(), b.Children(), func(a, b Expr) bool { return sameShape(a, b, constants) })
+	c, isCall := a.(*call)
+	takesPaths := isCall && c.f.Name == "json_extract"
+	return reflect.TypeOf(a) == reflect.TypeOf(b) && sameNode(a, b) && slices.EqualFunc(a.Children(), b.Children(), func(a, b Expr) bool {
+		return sameShape(a, b, constants) || takesPaths && sameText(a, b) // the first has noted the constants
+	})
+}
+
+// sameText reports whether two expressions are constant text that differs at most in its collation.
+func sameText(a, b Expr) bool {
+	x, _ := sampleOf(a)
+	y, _ := sampleOf(b)
+	text, ok := x.(string)
+	return ok && y == any(text) && kindOf(a.Type()) == kindText && kindOf(b.Type()) == kindText
 }
 
 func sameConstant(x, y value) bool {
