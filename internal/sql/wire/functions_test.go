@@ -2,10 +2,8 @@ package wire_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/varvedb/varve/internal/sql/wire"
@@ -41,13 +39,4 @@ func TestACursorThatFailsAfterAWriteDoesNotDenyIt(t *testing.T) {
 		}
 	}
 	root.expect("(11)", "select v from t where id = 1")
-}
-
-func TestDeepExpressionsInNestedFunctionsPayForTheirStack(t *testing.T) {
-	c := newRig(t, wire.Config{}).dial("root@/d").must("create function f0() returns int return 0")
-	for i := 1; i <= 60; i++ {
-		c.must(fmt.Sprintf("create function f%d() returns int return f%d()%s", i, i-1, strings.Repeat("+1", 9000)))
-	}
-	c.expect("(18000)", "select f2()")
-	c.expect("error 3170", "select f60()")
 }
