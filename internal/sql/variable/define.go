@@ -124,10 +124,12 @@ var Define = sync.OnceFunc(func() {
 	seconds := func(name string, value int64) {
 		define(name, true, types.NewSystemIntType(name, 1, 1<<30, false), value)
 	}
-	const trusts = "log_bin_trust_function_creators" // scripts set it before they make functions
-	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
-		Name: trusts, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Dynamic: true, Type: types.NewSystemBoolType(trusts), Default: int8(1),
-	}})
+	// Scripts set the first before they make functions, and pt-online-schema-change reads the second.
+	for _, name := range []string{"log_bin_trust_function_creators", "innodb_stats_persistent"} {
+		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
+			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Dynamic: true, Type: types.NewSystemBoolType(name), Default: int8(1),
+		}})
+	}
 	seconds(lockTimeoutVariable, 50)
 	seconds(storeTimeoutVariable, 30)
 	define(slowAfterVariable, true, types.NewSystemDoubleType(slowAfterVariable, 0, 1<<25), DefaultSlowAfter.Seconds())
