@@ -141,7 +141,10 @@ func (r *runner) dropRoutine(of parse.Object, n name, ifExists bool) {
 func (r *runner) alterRoutine(ast *parse.AlterRoutine) {
 	d, stored := r.routineToChange(ast.Object, ast.Name, false)
 	options := sql.NewSqlModeFromString(stored.SQLMode).ParserOptions()
-	st := must(parse.ParseOne(stored.Create, options))
+	st, err := parse.ParseOne(stored.Create, options)
+	if err != nil {
+		fail(storage.UnparsableRoutine(ast.Object, stored.Name, err))
+	}
 	said := st.AST.(*sqlparser.DDL).ProcedureSpec.Characteristics
 	was, now := parse.CharacteristicsOf(said), parse.CharacteristicsOf(slices.Concat(said, ast.Characteristics))
 	if own, _ := r.host.Account(stored.Definer); now.AsDefiner() && !was.AsDefiner() && own != stored.Definer { // it would gain the definer's privileges

@@ -44,7 +44,7 @@ func (r *routine) dumpedCollation() string {
 // keepCollation has the variables of the shown text name their collation, if a dump would otherwise give them another.
 func (r *routine) keepCollation() error {
 	made := r.settings[2].(string)
-	if made == r.dumpedCollation() {
+	if made == r.dumpedCollation() || r.unparsed != "" {
 		return nil
 	}
 	collation, err := catalog.ParseCollation(made)
@@ -73,11 +73,13 @@ type routine struct {
 	table     string // the trigger's
 	procedure *sqlparser.ProcedureSpec
 	parts     parse.Parts
+	// unparsed is its whole statement, if that does not parse. It then has no parameters, and its body is the same text.
+	unparsed string
 }
 
-// routines returns the triggers, procedures or functions that the account may know of. It passes
-// over one that does not parse with a warning, unless that is the routine whose name is wanted.
-func (d *database) routines(wanted string, kinds ...parse.Object) (all []*routine, _ error) {
+// routines returns the triggers, procedures or functions that the account may know of.
+// One that does not parse comes with a warning. To leave it out would leave it out of dumps.
+func (d *database) routines(kinds ...parse.Object) (all []*routine, _ error) {
 	for _, of := range kinds {
 		stored, err := d.storedRoutines(of)
 		if err != nil {
@@ -89,14 +91,13 @@ func (d *database) routines(wanted string, kinds ...parse.Object) (all []*routin
 				return nil, err
 			}
 			switch err := r.parse(); {
-			case err != nil && (of == parse.TriggerObject || !d.blamesText(err)):
+			case err != nil && !d.blamesText(err):
 				return nil, err
 			case !r.isKnown():
 			case err == nil:
 				all = append(all, r)
-			case strings.EqualFold(s.Name, wanted):
-				return nil, storage.UnparsableRoutine(of, s.Name, err)
 			default:
+				all = append(all, r)
 				d.warn(storage.UnparsableRoutine(of, s.Name, err))
 			}
 		}
@@ -112,11 +113,7 @@ func (d *database) storedRoutines(of parse.Object) (stored []catalog.Routine, _ 
 	}
 	inOrder, err := d.stored.Triggers(d.ctx)
 	for _, t := range inOrder {
-		if t.Unparsable == nil {
-			stored = append(stored, t.Routine)
-		} else if d.has(d.name, t.Table, sql.PrivilegeType_Trigger) {
-			d.warn(t.Unparsable)
-		}
+		stored = append(stored, t.Routine)
 	}
 	return stored, err
 }
@@ -125,6 +122,9 @@ func (r *routine) parse() error {
 	defer r.in.session.ReleaseStored()
 	st, err := r.in.session.ParseStored(r.Create, r.SQLMode)
 	if err != nil {
+		if r.in.blamesText(err) {
+			r.skim()
+		}
 		return err
 	}
 	ddl := st.AST.(*sqlparser.DDL)
@@ -135,6 +135,13 @@ func (r *routine) parse() error {
 		r.procedure = &sqlparser.ProcedureSpec{Params: spec.Params, Characteristics: spec.Characteristics}
 	}
 	return nil
+}
+
+func (r *routine) skim() {
+	u := parse.Skim(r.Create, r.SQLMode)
+	r.unparsed = u.Shown(r.of, definerClause(r.Definer))
+	r.table, r.parts.Body = u.Table, r.unparsed
+	r.trigger, r.procedure = &sqlparser.TriggerSpec{Time: u.Time, Event: u.Event}, &sqlparser.ProcedureSpec{}
 }
 
 func (d *database) warn(err error) {
@@ -180,6 +187,9 @@ func (r *reader) shownTime(t time.Time, unit time.Duration) any {
 }
 
 func (r *routine) createTrigger() string {
+	if r.unparsed != "" {
+		return r.unparsed
+	}
 	return words("CREATE", definerClause(r.Definer), "TRIGGER", quoteName(r.Name), strings.ToUpper(r.trigger.Time+" "+r.trigger.Event),
 		"ON", quoteName(r.table), "FOR EACH ROW", r.parts.Body)
 }
@@ -189,7 +199,7 @@ var triggers = &listing{
 		ACTION_ORDER:int ACTION_CONDITION ACTION_STATEMENT:text ACTION_ORIENTATION ACTION_TIMING ACTION_REFERENCE_OLD_TABLE ACTION_REFERENCE_NEW_TABLE
 		ACTION_REFERENCE_OLD_ROW ACTION_REFERENCE_NEW_ROW CREATED:time.2 SQL_MODE:text DEFINER CHARACTER_SET_CLIENT COLLATION_CONNECTION DATABASE_COLLATION`),
 	ofDatabase: func(d *database) (rows []row, _ error) {
-		all, err := d.routines("", parse.TriggerObject)
+		all, err := d.routines(parse.TriggerObject)
 		slices.SortStableFunc(all, func(a, b *routine) int { return strings.Compare(a.occasion(), b.occasion()) })
 		order := map[string]int{}
 		for _, r := range all {
@@ -253,6 +263,9 @@ func (r *routine) returns() (string, error) {
 }
 
 func (r *routine) create() (string, error) {
+	if r.unparsed != "" {
+		return r.unparsed, nil
+	}
 	c := r.characteristics()
 	if c.AsDefiner() {
 		c.Security = ""
@@ -269,7 +282,7 @@ var procedures = &listing{
 		EXTERNAL_NAME EXTERNAL_LANGUAGE PARAMETER_STYLE IS_DETERMINISTIC SQL_DATA_ACCESS SQL_PATH SECURITY_TYPE CREATED:time LAST_ALTERED:time
 		SQL_MODE:text ROUTINE_COMMENT:text DEFINER CHARACTER_SET_CLIENT COLLATION_CONNECTION DATABASE_COLLATION`),
 	ofDatabase: func(d *database) (rows []row, _ error) {
-		all, err := d.routines("", parse.FunctionObject, parse.ProcedureObject)
+		all, err := d.routines(parse.FunctionObject, parse.ProcedureObject)
 		for _, r := range all {
 			c, returned := r.characteristics(), append(row{""}, make(row, 8)...)
 			if _, result := parse.Signature(r.procedure); result != nil {
@@ -291,7 +304,7 @@ var procedures = &listing{
 var parameters = &listing{
 	columns: columns(`SPECIFIC_CATALOG SPECIFIC_SCHEMA SPECIFIC_NAME ORDINAL_POSITION:int PARAMETER_MODE PARAMETER_NAME ` + typeColumns + `ROUTINE_TYPE`),
 	ofDatabase: func(d *database) (rows []row, _ error) {
-		all, err := d.routines("", parse.FunctionObject, parse.ProcedureObject)
+		all, err := d.routines(parse.FunctionObject, parse.ProcedureObject)
 		for _, r := range all {
 			first := len(rows)
 			for i, p := range r.procedure.Params {

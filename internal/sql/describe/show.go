@@ -276,7 +276,7 @@ func (s *showBuilder) createRoutine(d *database) error {
 	const settings = " character_set_client collation_connection Database+Collation"
 	kind := strings.TrimPrefix(s.Subject, "create ")
 	isTrigger := kind == "trigger"
-	all, err := d.routines(s.Name, parse.Object(kind))
+	all, err := d.routines(parse.Object(kind))
 	i := slices.IndexFunc(all, func(r *routine) bool { return strings.EqualFold(r.Name, s.Name) })
 	switch {
 	case err != nil:

@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -87,8 +88,7 @@ func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, *parse.St
 	if err != nil && !d.blamesText(err) {
 		return nil, nil, err
 	} else if err != nil {
-		return nil, nil, invalidView{errInvalidView.New("The stored text of view '%s.%s' does not parse; drop it, and create it again (%s)",
-			d.name, view.Name, sqlerr.Translate(err).Message)}
+		return nil, nil, invalidView{storage.UnparsableRoutine(parse.ViewObject, view.Name, err)}
 	}
 	return st.AST.(*sqlparser.DDL).ViewSpec, st, nil
 }
@@ -143,7 +143,9 @@ func security(spec *sqlparser.ViewSpec) string {
 
 func (o *object) createView() (string, error) {
 	spec, st, err := o.in.parseView(o.View)
-	if err != nil {
+	if _, invalid := errors.AsType[invalidView](err); invalid {
+		return parse.Skim(o.View.Create, o.View.SQLMode).Shown(parse.ViewObject, definerClause(o.View.Definer)), o.passOverInvalid(err)
+	} else if err != nil {
 		return "", err
 	} else if st = st.WithoutPipes(); st == nil { // a dump does not record a view's sql_mode
 		return "", sqlerr.Unsupported.New("View '%s.%s' has || as concatenation, which a dump would reload as OR; "+

@@ -229,21 +229,6 @@ func TriggerOn(table, text string, options sqlparser.ParserOptions) string {
 	return edits.Apply(text)
 }
 
-// TriggerTable returns the table that a stored trigger is on, even if its text does not parse. It returns "" if there is no telling.
-func TriggerTable(text string, options sqlparser.ParserOptions) string {
-	var tokens []Token
-	l := newLexer(text, options)
-	for t, ok := l.next(); ok; t, ok = l.next() { // as far as it can be read
-		tokens = append(tokens, t)
-	}
-	g := &grammar{tokens: tokens}
-	g.skipToTriggerTable()
-	if g.at(g.next + 1).Is(".") {
-		g.next += 2
-	}
-	return g.peek().Value()
-}
-
 // skipToTriggerTable moves past the ON that follows a trigger's event. The trigger's own name may be ON too.
 // Earlier builds took that for the keyword, and so stored texts that have no event: in those, it is the first ON.
 func (g *grammar) skipToTriggerTable() {

@@ -65,7 +65,7 @@ func (c *resolver) findFunction(ctx *sql.Context, name bind.Name) (*bind.Functio
 	if err != nil || found.Routine == nil {
 		return nil, err
 	}
-	definition, err := pl.Definition(ctx, found.Create, found.SQLMode)
+	definition, err := pl.Definition(ctx, parse.FunctionObject, found.Name, found.Create, found.SQLMode)
 	if err != nil {
 		return nil, err
 	}
@@ -125,13 +125,13 @@ func (pl *Planner) definitionOf(ctx *sql.Context, d *storage.Database, m mention
 		if view == nil {
 			return nil, err
 		}
-		return pl.Definition(ctx, view.Create, view.SQLMode)
+		return pl.Definition(ctx, m.of, view.Name, view.Create, view.SQLMode)
 	}
 	routine, err := d.Routine(ctx, m.of, m.name)
 	if routine == nil {
 		return nil, err
 	}
-	return pl.Definition(ctx, routine.Create, routine.SQLMode)
+	return pl.Definition(ctx, m.of, routine.Name, routine.Create, routine.SQLMode)
 }
 
 func (f *effectFinder) follow(of parse.Object, name string) {

@@ -176,10 +176,12 @@ func (p *Parser) ReleaseDescribed() {
 	p.described = nil
 }
 
-// Definition parses the stored statement that made a view or a procedure.
-func (p *Parser) Definition(ctx context.Context, text, sqlMode string) (*sqlparser.DDL, error) {
+// Definition parses the stored statement that made a view, a trigger or a routine.
+func (p *Parser) Definition(ctx context.Context, of parse.Object, name, text, sqlMode string) (*sqlparser.DDL, error) {
 	st, err := p.stored(ctx, &p.used, text, sqlMode)
-	if err != nil {
+	if sqlerr.Syntax.Is(err) {
+		return nil, storage.UnparsableRoutine(of, name, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return st.AST.(*sqlparser.DDL), nil
@@ -193,7 +195,7 @@ func (p *Parser) View(ctx *sql.Context, d *storage.Database, name string) (bind.
 	} else if stored == nil {
 		return bind.Relation{}, sql.ErrTableNotFound.New(name)
 	}
-	definition, err := p.Definition(ctx, stored.Create, stored.SQLMode)
+	definition, err := p.Definition(ctx, parse.ViewObject, stored.Name, stored.Create, stored.SQLMode)
 	if err != nil {
 		return bind.Relation{}, err
 	}

@@ -128,7 +128,7 @@ func (h *routineHost) findFunction(ctx *sql.Context, stored *planner.StoredFunct
 }
 
 func (h *routineHost) prepareFunction(ctx *sql.Context, stored *planner.StoredFunction) (*calledFunction, error) {
-	definition, err := h.parser.Definition(ctx, stored.Create, stored.SQLMode)
+	definition, err := h.parser.Definition(ctx, parse.FunctionObject, stored.Name, stored.Create, stored.SQLMode)
 	if err != nil {
 		return nil, err
 	}

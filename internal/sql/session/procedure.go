@@ -177,7 +177,7 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 	if err != nil || stored == nil {
 		return nil, nil, nil, cmp.Or(err, error(errNoProcedure.New("PROCEDURE %s.%s does not exist", database, name)))
 	}
-	definition, err := h.parser.Definition(ctx, stored.Create, stored.SQLMode)
+	definition, err := h.parser.Definition(ctx, parse.ProcedureObject, stored.Name, stored.Create, stored.SQLMode)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -189,7 +189,7 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 
 // fire runs a trigger on one row.
 func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now sql.Row) error {
-	definition, err := h.parser.Definition(ctx, t.Create, t.SQLMode)
+	definition, err := h.parser.Definition(ctx, parse.TriggerObject, t.Name, t.Create, t.SQLMode)
 	if err != nil {
 		return err
 	}

@@ -82,11 +82,16 @@ func parseDefinition(text, sqlMode string) (_ *sqlparser.DDL, treeBytes int64, _
 var (
 	errUnparsableTrigger   = sqlerr.Code{Number: 1602, State: "HY000"}
 	errUnparsableProcedure = sqlerr.Code{Number: 1457, State: "HY000"}
+	errUnparsableView      = sqlerr.Code{Number: 1356, State: "HY000"}
 )
 
-// UnparsableRoutine returns the error for a procedure or a function whose stored text the parser has refused.
+// UnparsableRoutine returns the error for a procedure, a function or a view whose stored text the parser has refused.
 func UnparsableRoutine(of parse.Object, name string, refusal error) error {
-	return errUnparsableProcedure.New("The stored text of %s %s does not parse; run DROP %s %s, and create it again (%s)",
+	code := errUnparsableProcedure
+	if of == parse.ViewObject {
+		code = errUnparsableView
+	}
+	return code.New("The stored text of %s %s does not parse; run DROP %s %s, and create it again (%s)",
 		of, name, strings.ToUpper(string(of)), quoteName(name), sqlerr.Translate(refusal).Message)
 }
 
@@ -97,7 +102,7 @@ func parseTrigger(r catalog.Routine) *Trigger {
 		head.Body = nil
 		return &Trigger{Routine: r, TriggerSpec: &head, Table: ddl.Table.Name.String(), Privileges: TriggerPrivileges(ddl.TriggerSpec), TreeBytes: treeBytes}
 	}
-	table := parse.TriggerTable(r.Create, parserOptions(r.SQLMode))
+	table := parse.Skim(r.Create, r.SQLMode).Table
 	return &Trigger{Routine: r, Table: table, Unparsable: errUnparsableTrigger.New(
 		"The stored text of trigger %s on table %s does not parse; run DROP TRIGGER %s, and create it again (%s)",
 		r.Name, table, quoteName(r.Name), sqlerr.Translate(err).Message)}
@@ -156,7 +161,7 @@ func parseTriggers(routines []catalog.Routine) (all []*Trigger) {
 // toStore returns the trigger with its table in its text. It refuses an edit after which the text does not parse.
 func (t *Trigger) toStore() (catalog.Routine, error) {
 	edited := t.Routine
-	if t.Unparsable != nil && t.Table == parse.TriggerTable(t.Create, parserOptions(t.SQLMode)) {
+	if t.Unparsable != nil && t.Table == parse.Skim(t.Create, t.SQLMode).Table {
 		return edited, nil
 	}
 	edited.Create = parse.TriggerOn(t.Table, t.Create, parserOptions(t.SQLMode))

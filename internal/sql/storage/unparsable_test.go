@@ -77,7 +77,8 @@ func TestAStoredTriggerThatDoesNotParseStopsOnlyItsTable(t *testing.T) {
 
 		f.exec("insert into other values (1)", "rename table other to another", "create trigger later after delete on another for each row set @a = 1")
 		f.expect("select a from another", "7")
-		f.expect("select count(*) from information_schema.triggers", "2")
+		f.expect("select count(*) from information_schema.triggers", "3")
+		f.expect("select event_object_table from information_schema.triggers where trigger_name = 'g'", "mine")
 		for _, refused := range []string{"insert into mine values (1)", "rename table mine to yours",
 			"create trigger h before insert on mine for each row follows g set @a = 1"} {
 			if _, err := f.Query(refused); err == nil || !strings.Contains(err.Error(), "DROP TRIGGER") {
@@ -121,13 +122,50 @@ func TestAStoredProcedureThatDoesNotParseHidesNoOther(t *testing.T) {
 	f.exec("create procedure p(a int) select 1", "create procedure sound(b int) select 2")
 	overwrite(f, catalog.ProcedureKey("p"), func(r *catalog.Routine) { r.Create = "create procedure p(a int) select from" })
 	f.expectProblem("procedure p")
-	f.expect("select routine_name from information_schema.routines where routine_schema = 'd'", "sound")
+	f.expect("select routine_name from information_schema.routines where routine_schema = 'd' and routine_name <> 'p'", "sound")
 	if warned := f.answer("show warnings"); !strings.Contains(warned, "DROP PROCEDURE `p`") {
 		t.Errorf("warnings: %s", warned)
 	}
 	f.expect("select parameter_name from information_schema.parameters where specific_schema = 'd'", "b")
-	f.expect("show create procedure p", "error 1457")
+	f.expect("call p(1)", "error 1457")
 	f.exec("show procedure status", "show create procedure sound", "drop procedure p")
+	f.verify()
+}
+
+// Release 0.2.0 ignored HIGH_PRIORITY wherever it stood.
+func TestCodeThatNoLongerParsesIsNamedAndShown(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create table t (a int)", "create view v as select a from t", "create view above as select a from v",
+		"create procedure p() select 1", "create trigger g after update on t for each row set @a = 1")
+	overwrite(f, catalog.EntryKey("v"), func(e *catalog.Entry) { e.View.Create = "create view v as select a from t /* c */ high_priority" })
+	overwrite(f, catalog.ProcedureKey("p"), func(r *catalog.Routine) { r.Create = "create procedure high_priority p() select 1" })
+	overwrite(f, catalog.TriggersKey, func(all *[]catalog.Routine) {
+		(*all)[0].Create = "create trigger g after update on t for each row set @a = /* c */ high_priority 1"
+	})
+	for statement, want := range map[string]string{
+		"select * from v":               "DROP VIEW `v`",
+		"select * from above":           "DROP VIEW `v`",
+		"lock tables v read":            "DROP VIEW `v`",
+		"call p()":                      "DROP PROCEDURE `p`",
+		"alter procedure p comment 'c'": "DROP PROCEDURE `p`",
+		"update t set a = 1":            "DROP TRIGGER `g`",
+	} {
+		if _, err := f.Query(statement); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", statement, err)
+		}
+	}
+	for statement, want := range map[string]string{ // a comment would end the one that a dump puts around the text
+		"show create view v":      "` view v as select a from t high_priority",
+		"show create procedure p": "` procedure high_priority p() select 1",
+		"show create trigger g":   "` trigger g after update on t for each row set @a =   high_priority 1",
+		"show triggers like 't'":  "g | UPDATE | t | create DEFINER=",
+		"show procedure status":   "d | p | PROCEDURE",
+	} {
+		if got := f.answer(statement); !strings.Contains(got, want) {
+			t.Errorf("%s: got %s", statement, got)
+		}
+	}
+	f.exec("drop view v", "drop procedure p", "drop trigger g")
 	f.verify()
 }
 
