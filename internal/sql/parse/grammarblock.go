@@ -15,7 +15,6 @@ func (g *grammar) routineStatement() (ast sqlparser.Statement) {
 		ast = g.embedded()
 	}
 	g.ascend(outer)
-	g.refuseUnbuilt(ast)
 	return ast
 }
 
@@ -110,7 +109,7 @@ func (g *grammar) embedded() sqlparser.Statement {
 			return bare
 		}
 		return g.nested()
-	case g.isShow(), g.atDefinition():
+	case g.isShow(), g.atDefinition(), g.sees("checksum"):
 		return g.nested()
 	case g.take("analyze table"): // which is refused when it is run
 		g.skipTo()

@@ -3,8 +3,6 @@ package parse
 import (
 	"strings"
 
-	"github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -29,14 +27,4 @@ func refuseByFirstWords(tokens []Token) error {
 		}
 	}
 	return nil
-}
-
-// refuseUnbuilt refuses what the grammar has, and nothing can run.
-func (g *grammar) refuseUnbuilt(ast sqlparser.Statement) {
-	switch ast := WithoutHints(ast).(type) {
-	case *Maintain:
-		if ast.Operation == "checksum" {
-			g.refuse("CHECKSUM TABLE is not supported; use varve check, or compare the sums of the rows' hashes")
-		}
-	}
 }

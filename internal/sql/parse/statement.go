@@ -121,7 +121,6 @@ func (g *grammar) firstStatement(from origin) (_ *Statement, err error) {
 		s.AST = g.clientStatement()
 	}
 	g.require(g.atEnd())
-	g.refuseUnbuilt(s.AST)
 	g.tokens = g.tokens[:g.next]
 	g.checkOperandDepth()
 	s.tokens, s.Hints = len(g.tokens), hintsOf(g.text, g.tokens)

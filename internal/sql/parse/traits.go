@@ -118,7 +118,9 @@ func traitsOf(ast sqlparser.Statement) Traits {
 		return UsesRows | MayCommit.when(ast.Keep)
 	case *Begin, *sqlparser.LockTables, *sqlparser.UnlockTables:
 		return UsesRows | MayCommit
-	case *Maintain, *sqlparser.Flush:
+	case *Maintain:
+		return UsesRows | (MayCommit | StandsAlone).when(ast.Operation != "checksum")
+	case *sqlparser.Flush:
 		return UsesRows | MayCommit | StandsAlone
 	case *AlterReadOnly:
 		return MayCommit | CommitsItself | ChangesSystem | Administers

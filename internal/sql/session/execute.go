@@ -246,6 +246,9 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output.Buffe
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *parse.Show:
 		return s.queries.runQuery(ctx, req, out)
 	case *parse.Maintain:
+		if ast.Operation == "checksum" {
+			return s.queries.checksumTables(ctx, req, ast, out)
+		}
 		return s.queries.maintain(ctx, req, ast, out)
 	case *sqlparser.DDL:
 		if ast.Action == sqlparser.TruncateStr {
