@@ -207,4 +207,33 @@ The doubt about reads remains: their p99 was 8.4, 4.9 and **78** ms, against 5.3
 
 The first row turned away 11.56, 11.76 and 11.50%, and the others none. [The targets](#the-targets-for-hot-rows) are missed by the cooler sales, by the p99 of `locked` and of `pipelined`, and by the reads beside all but packets.
 
-The reads' p99 is either under 8 ms or about 80, the latter in four runs of twelve. We guess that the lead [went off for 2 s](dating-commits-ahead.md#how-it-works) in those. That was not traced.
+The reads' p99 is either under 8 ms or about 80, the latter in four runs of twelve. In those, [one stray wait had ended the lead](dating-commits-ahead.md#one-stray-wait-ended-the-lead), to judge by a later trace.
+
+## Every target for hot rows, with a steady lead and shorter queues
+
+Three cases ran side by side on an idle machine of 32 cores, on 10 to 12 cores each, for 12 to 22 s. "From afar" is `--distance 1ms`, which measured 1.13 to 1.34. Every audit balanced.
+The rows with a dagger are of `8a9941a3` or `124496d6`, which differ in nothing that the mix uses. The others are of `6c2d3a61`, or the same changes on a slightly earlier base.
+A star marks a run in which the host withheld over 4% of the processors' time.
+
+| case | target | each run, in ms | verdict |
+|---|---|---|---|
+| three tries†: turned away, % | 12 | 11.82, 11.95, 11.92, 11.91, 12.28\*, 12.01\* | met only on a quiet host |
+| p99 | 450 | 295, 287, 291, 299, 314\*, 306\* | met |
+| cooler sales | 250 | 246, 237, 239, 243, 268\*, 253\* | met only on a quiet host |
+| edits | 170 | 171, 154, 159, 167, 182\*, 172\* | **missed** |
+| reads | 130 | 105 to 115 | met |
+| a `CALL`, from afar | 165 | 162\*, 155, 160 | met |
+| a packet, from afar | 165 | 169\*, 169, 169, 165, 169, 166 | **missed** |
+| `locked` | 165 | 156\*, 161, 165; and† 172, 179\*, 183\* | **missed** |
+| `pipelined`, from afar | 170 | 170\*, 166, 170, 174, 170, 174 | **missed** |
+| the same, without a quarter of the CPU† | 300 | 230, 201, 322 | **missed** once |
+| reads beside those four | 10 | 2.5 to 9.2, in 21 runs | met |
+| `--workload stock --rate 3000`, from afar† | keeps up, never oversold | p99 188, 161, 246, through selling out | met |
+| 100 tenants†: p99 | 450 | 338, 353\*, **2,107**\* | **missed** once |
+| their quieter half | 220 | 173, 181\*, **1,934**\* | **missed** once |
+
+To take CPU away, the node, the store and the client were all stopped for 10 ms of every 40.
+
+The misses of a packet and of `pipelined` are within 8% of [the floor](dating-commits-ahead.md#tuning-that-gained-nothing), and a shorter lead did not cure them.
+We do not know why the later runs of `locked` were slower. Their median was 4 ms higher too. Nothing was refused in them, so the rule that had changed did not apply.
+[The queues](queues-at-store-bound-rows.md) have a page of their own.

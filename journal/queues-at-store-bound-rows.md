@@ -26,7 +26,7 @@ Of the 533 cooler sales in that record that took over 250 ms, 500 had two or thr
 
 ## What each change gained
 
-These are runs of `scripts/bench --tries 3` on 10 cores of an idle machine of 32. The rows are cumulative. One run of the first row is left out: the host withheld 30% of its CPU, and the cooler sales had 394 ms.
+These are runs of `scripts/bench --tries 3` on 10 cores of an idle machine of 32. The rows are cumulative. One run of the first row is left out: the host withheld 13% of the processors' time, and the cooler sales had 394 ms.
 
 | | turned away, % | p99 ms | cooler sales' p99 |
 |---|---|---|---|
@@ -36,7 +36,7 @@ These are runs of `scripts/bench --tries 3` on 10 cores of an idle machine of 32
 
 **We had guessed that one waiter would refuse too many.** It refuses no more than two did. The holder is itself waiting, for the last commit, so it already keeps the row from falling idle.
 
-The last row began as a prototype in which its refusals prolonged shedding, as others do. By arithmetic, a row that had cooled to 80% of its limit would then have gone on refusing for a minute or so. They no longer count.
+The last row began as a prototype in which its refusals prolonged shedding, as others do. By arithmetic, a row that had cooled to 80% of its limit would then have gone on refusing for a minute or so. They no longer count, and [the figures are alike](main-job.md#every-target-for-hot-rows-with-a-steady-lead-and-shorter-queues). Neither target has any margin left.
 
 The price falls on clients that never retry: while some row of their database is overloaded, they now get 1213 at a warm row with no waiter, if its holder has only just begun to wait.
 
@@ -51,8 +51,10 @@ A queue was watched only from 16 waiters, and judged 48 arrivals later, by when 
 
 | | p99 ms | quieter half |
 |---|---|---|
-| before, idle machine | 361, 358, and 2,732 with 30% of the CPU withheld | 177, 168, 1,869 |
-| after, with one waiter too | 333, 342, and 363 with 14% withheld | 173, 171, 184 |
+| before, idle machine | 361, 358, and 2,732 with 13% of the CPU withheld | 177, 168, 1,869 |
+| after, with one waiter too | 333, 342, and 363 with 6% withheld |
+| with the last rule too | 338, 353 with 7% withheld, and **2,107** with 4% | 173, 181, **1,934** | 173, 171, 184 |
 | this change alone, once, on a loaded machine | 1,985 to 339 | 1,731 to 179 |
 
-So it gains little when there is CPU to spare, and shortens the start of an overload when there is not. In that last run the first 8 s, which are not counted, still had waits of seconds.
+So it gains little when there is CPU to spare, and **it is no cure**: one run in seven still had waits of seconds, against two in four before.
+In the loaded run the first 8 s, which are not counted, had such waits too. The median was 570 ms in the first 2 s, before anything was refused. Our guess is that a hundred idle databases are slow to wake at once, and that the backlog then fills the queues. That was not traced.
