@@ -48,6 +48,9 @@ func (t *Txn) ReleaseLocks() { t.scheduler.ReleaseLocks() }
 // Unlock is ReleaseLocks for only the locks that overlap span.
 func (t *Txn) Unlock(span kv.Span) { t.scheduler.Unlock(span) }
 
+// OneShot returns the option of that name.
+func (t *Txn) OneShot() bool { return t.opts.OneShot }
+
 // LockTimeout returns the option of that name.
 func (t *Txn) LockTimeout() time.Duration { return t.opts.LockTimeout }
 

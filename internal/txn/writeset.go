@@ -17,6 +17,9 @@ const maxLoggedWrites = 16
 // Beyond maxPartialWrites, changes count as being of whole values, which can only cost others a wait or a conflict.
 const maxPartialWrites = 64
 
+// ErrFull refuses a write for which a transaction has no room.
+var ErrFull = fmt.Errorf("transaction is %w: it may write at most %d MiB, not counting large values", base.ErrTooLarge, kv.MaxBatchBytes>>20)
+
 // write is a kv.Write, with the parts of the committed value that it leaves as they were.
 type write struct {
 	kv.Write
@@ -162,7 +165,7 @@ func (s *writeSet) clear(span kv.Span) error {
 func (s *writeSet) grow(by int) error {
 	const countsBytes = 16
 	if s.bytes+by > kv.MaxBatchBytes-countsBytes {
-		return fmt.Errorf("transaction is %w: it may write at most %d MiB, not counting large values", base.ErrTooLarge, kv.MaxBatchBytes>>20)
+		return ErrFull
 	}
 	s.bytes += by
 	return nil

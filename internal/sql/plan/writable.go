@@ -68,6 +68,12 @@ type Writer interface {
 	Prefetch(changes []Change) error
 }
 
+// BulkWriter is a Writer that may be able to insert more rows than a transaction can hold.
+type BulkWriter interface {
+	// Loader returns the Writer to use for the rows of a file. done must be called before the statement ends.
+	Loader() (_ Writer, done func())
+}
+
 // StoredRow is a row that a Writer has read.
 type StoredRow struct {
 	Key    []byte

@@ -154,27 +154,38 @@ func (im *tableImport) startReceiver(statement *sql.Context) (_ *receiver, err e
 	if err != nil {
 		return nil, err
 	}
-	ctx, stop := context.WithCancelCause(d.ctx)
-	ctx, end := d.jobs.track(ctx, im.status(id), j.Progress)
-	r := &receiver{id: id, digest: im.record.Resumable.Digest, table: im.record.Resumable.Version, to: im.to, feed: feed, stop: stop, done: make(chan struct{})}
+	r := &receiver{id: id, digest: im.record.Resumable.Digest, table: im.record.Resumable.Version, to: im.to, feed: feed}
+	start := im.receiving(r, holder, j, func() {
+		if r.err == nil || isTransient(r.err) || errors.Is(r.err, job.ErrFeedStopped) {
+			d.receivers.Delete(im.from.primary.def.ID)
+		} else {
+			d.abandon(holder, id) // the receiver stays listed, to tell the next statement why
+		}
+	})
 	d.receivers.Store(im.from.primary.def.ID, r)
+	start()
+	return r, nil
+}
+
+// receiving completes a receiver, and returns what starts it. That calls ended once r.err is set, and then closes the job and its holder.
+func (im *tableImport) receiving(r *receiver, holder *txn.Txn, j *job.Job, ended func()) (start func()) {
+	ctx, stop := context.WithCancelCause(im.db.ctx)
+	ctx, end := im.db.jobs.track(ctx, im.status(r.id), j.Progress)
+	r.stop, r.done = stop, make(chan struct{})
 	run := func(context.Context) {
 		defer close(r.done)
 		defer holder.Abort()
 		defer stop(nil)
 		defer end()
 		defer j.Close()
-		r.err = im.whileTableLasts(ctx, holder, feed.Run)
-		if r.err == nil || isTransient(r.err) || errors.Is(r.err, job.ErrFeedStopped) {
-			d.receivers.Delete(im.from.primary.def.ID)
-		} else {
-			d.abandon(holder, id) // the receiver stays listed, to tell the next statement why
+		r.err = im.whileTableLasts(ctx, holder, r.feed.Run)
+		ended()
+	}
+	return func() {
+		if !im.db.trySpawn(run) {
+			run(ctx) // which ends at once, and frees the feed
 		}
 	}
-	if !d.trySpawn(run) {
-		run(ctx) // which ends at once, and frees the feed
-	}
-	return r, nil
 }
 
 // resumeCounter keeps new rows from being given the AUTO_INCREMENT values of those that the job has.
@@ -236,12 +247,16 @@ func (im *tableImport) endInput(ctx *sql.Context, chunks int64) error {
 	if r == nil || r.digest != im.record.Resumable.Digest {
 		return nil
 	}
+	return im.db.explainImport(ctx, r.to, r.end(ctx, chunks))
+}
+
+func (r *receiver) end(ctx context.Context, chunks int64) error {
 	if err := r.feed.End(ctx, chunks); err != nil && !errors.Is(err, job.ErrFeedStopped) {
-		return im.db.explainImport(ctx, r.to, err)
+		return err
 	}
 	select {
 	case <-r.done:
-		return im.db.explainImport(ctx, r.to, r.err)
+		return r.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -325,9 +340,13 @@ func (d *Database) explainImport(ctx *sql.Context, l *layout, err error) error {
 		return err
 	}
 	a, b := duplicate.First, duplicate.Second
-	err = l.indexOfKey(b.Key).duplicateOf(ctx, b.Write, BlobSource(d.m.DB().ReadBlob))
+	err = d.describeDuplicate(ctx, l, duplicate)
 	if !sqlerr.Duplicate.Is(err) {
 		return err
 	}
 	return sqlerr.Duplicate.New("%s (%v, and %v)", sqlerr.Translate(err).Message, origin(min(a.Origin, b.Origin)), origin(max(a.Origin, b.Origin)))
+}
+
+func (d *Database) describeDuplicate(ctx *sql.Context, l *layout, duplicate *job.Duplicate) error {
+	return l.indexOfKey(duplicate.Second.Key).duplicateOf(ctx, duplicate.Second.Write, BlobSource(d.m.DB().ReadBlob))
 }

@@ -38,6 +38,7 @@ type chunkWriter struct {
 	chunk      *job.Chunk
 	origin     origin // of the last row
 	derivation derivation
+	heldBytes  int64 // of the session's memory
 }
 
 func newChunkWriter(w *tableWriter, number int64) (plan.Writer, error) {
@@ -51,12 +52,16 @@ func newChunkWriter(w *tableWriter, number int64) (plan.Writer, error) {
 	if triggers, err := w.table.Triggers(w.ctx); err != nil || triggers != nil {
 		return nil, cmp.Or(err, errHasTriggers(w.def.Name))
 	}
+	return r.newChunk(w, number), nil
+}
+
+func (r *receiver) newChunk(w *tableWriter, number int64) *chunkWriter {
 	c := &chunkWriter{tableWriter: w, receiver: r, chunk: r.feed.NewChunk(number), origin: origin(number) << originRowBits}
 	c.derivation = derivation{w.ctx, w.ctx, w.tx, c.chunk.Uploads, func(e job.Entry) {
 		e.Origin = uint64(c.origin)
 		c.chunk.Add(e)
 	}}
-	return c, nil
+	return c
 }
 
 func errHasTriggers(table string) error {
@@ -67,6 +72,10 @@ func (c *chunkWriter) Insert(r sql.Row) error {
 	if err := c.check(r); err != nil {
 		return err
 	}
+	return c.add(r)
+}
+
+func (c *chunkWriter) add(r sql.Row) error {
 	if c.chunk.Rows == 1<<originRowBits-1 || c.chunk.Bytes() > maxChunkBytes {
 		return fmt.Errorf("a chunk of an import is %w: the limit is %d MiB", base.ErrTooLarge, maxChunkBytes>>20)
 	}
@@ -86,7 +95,9 @@ func (c *chunkWriter) Insert(r sql.Row) error {
 	if c.auto >= 0 {
 		c.chunk.Highest = max(c.chunk.Highest, counterValue(r[c.auto]))
 	}
-	return session(c.ctx).Hold(c.ctx, 2*int64(c.chunk.Bytes()-size)) // sorting copies them
+	more := 2 * int64(c.chunk.Bytes()-size) // sorting copies them
+	c.heldBytes += more
+	return session(c.ctx).Hold(c.ctx, more)
 }
 
 // Reserve numbers a dump's rows in the order of their chunks, so it refuses a chunk that is ahead of its turn.
@@ -102,20 +113,27 @@ func (c *chunkWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 	return c.numbersAfter(max(before.Highest, above), count), c.explain(err)
 }
 
-func (c *chunkWriter) Finish() error {
+func (c *chunkWriter) Finish() error { return c.explain(c.send()) }
+
+func (c *chunkWriter) send() error {
 	if c.counter != nil {
 		c.counter.Pass(c.chunk.Highest)
 	}
-	return c.explain(c.db.whileStoreAnswers(c.ctx, c.tx, func(ctx *sql.Context) error { return c.receiver.feed.Send(ctx, c.chunk) }))
+	return c.db.whileStoreAnswers(c.ctx, c.tx, func(ctx *sql.Context) error { return c.receiver.feed.Send(ctx, c.chunk) })
 }
 
 // explain turns the feed's answer into the statement's.
 func (c *chunkWriter) explain(err error) error {
+	return c.db.explainImport(c.ctx, c.receiver.to, c.receiver.causeOf(err))
+}
+
+// causeOf returns why the receiver has ended, if err says that it has.
+func (r *receiver) causeOf(err error) error {
 	if errors.Is(err, job.ErrFeedStopped) {
-		<-c.receiver.done
-		err = cmp.Or(c.receiver.err, err)
+		<-r.done
+		return cmp.Or(r.err, err)
 	}
-	return c.db.explainImport(c.ctx, c.receiver.to, err)
+	return err
 }
 
 func errOnlyInserts() error {

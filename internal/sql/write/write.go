@@ -218,6 +218,13 @@ func (p *Program) Run(env *expr.Env, memory Memory, limit int64, yield func() er
 		}
 		r.edits = append(r.edits, edit{target: t, run: r, rows: writer})
 	}
+	if p.File != nil && p.Kind == plan.Insert {
+		if bulk, ok := r.edits[0].rows.(plan.BulkWriter); ok {
+			loader, done := bulk.Loader()
+			defer done()
+			r.edits[0].rows = loader
+		}
+	}
 	r.setAsideWarnings()
 	defer r.restoreWarnings()
 	defer r.releaseMemory()
