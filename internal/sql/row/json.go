@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -50,6 +51,30 @@ func formatJSON(ctx context.Context, doc sql.JSONWrapper) ([]byte, error) {
 		text, err = types.MarshallJson(ctx, doc)
 	}
 	return append(slices.Clip(text), letters...), err
+}
+
+// sameDocument reports whether two documents are stored alike. It formats only the scalars that leave a doubt, such as 1 and 1.0.
+func sameDocument(ctx context.Context, a, b any) bool {
+	same := func(a, b any) bool { return sameDocument(ctx, a, b) }
+	switch x := a.(type) {
+	case map[string]any:
+		if y, ok := b.(map[string]any); ok {
+			return maps.EqualFunc(x, y, same)
+		}
+	case []any:
+		if y, ok := b.([]any); ok {
+			return slices.EqualFunc(x, y, same)
+		}
+	case float64:
+		if y, ok := b.(float64); ok && math.Float64bits(x) == math.Float64bits(y) {
+			return true
+		}
+	case nil, bool, string:
+		if a == b {
+			return true
+		}
+	}
+	return sameBytes(ctx, types.JSONDocument{Val: a}, types.JSONDocument{Val: b})
 }
 
 // exactInFloat is the first integer whose successor a float64 cannot hold. Below it, a whole float64 stands for an integer.

@@ -205,6 +205,15 @@ func Same(ctx context.Context, a, b any) bool {
 		other, y := toNumber(b)
 		return k == other && x == y && (k != kindTime || !zone.OtherPass(a.(time.Time), b.(time.Time)))
 	}
+	if x, ok := a.(types.JSONDocument); ok {
+		if y, ok := b.(types.JSONDocument); ok {
+			return sameDocument(ctx, x.Val, y.Val)
+		}
+	}
+	return sameBytes(ctx, a, b)
+}
+
+func sameBytes(ctx context.Context, a, b any) bool {
 	x, errX := toBytes(ctx, a)
 	y, errY := toBytes(ctx, b)
 	return errX == nil && errY == nil && bytes.Equal(x, y)

@@ -3,10 +3,13 @@ package row
 import (
 	"bytes"
 	"encoding/json"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/document"
@@ -92,6 +95,21 @@ func TestScalarsCompareAsTheirKeysDo(t *testing.T) {
 		for _, b := range scalars {
 			if got, want := document.Compare(a, b), bytes.Compare(document.AppendKey(nil, a), document.AppendKey(nil, b)); got != want {
 				t.Errorf("%#v and %#v: got %d, want %d", a, b, got, want)
+			}
+		}
+	}
+}
+
+func TestDocumentsAreTheSameJustIfTheirStoredFormsAre(t *testing.T) {
+	var docs []any
+	for _, v := range []any{nil, true, "1", "a", "A", 1.0, int64(1), WholeDouble(1), 0.0, math.Copysign(0, -1), document.Typed{Type: document.Unsigned, Value: uint64(1)}} {
+		docs = append(docs, v, []any{v}, []any{1.0, v}, map[string]any{"a": v}, map[string]any{"b": v}, map[string]any{"a": 1.0, "b": []any{v}})
+	}
+	for _, a := range docs {
+		for _, b := range docs {
+			x, y := types.JSONDocument{Val: a}, types.JSONDocument{Val: b}
+			if got := Same(t.Context(), x, y); got != sameBytes(t.Context(), x, y) {
+				t.Errorf("%#v and %#v: got %v", a, b, got)
 			}
 		}
 	}
