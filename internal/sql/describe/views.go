@@ -141,7 +141,20 @@ func security(spec *sqlparser.ViewSpec) string {
 	return strings.ToUpper(cmp.Or(spec.Security, "definer"))
 }
 
+// createView puts an invalid view on one line, since mysqldump --force writes such a view as a comment that ends with the line.
 func (o *object) createView() (string, error) {
+	text, err := o.viewText()
+	if err != nil || !strings.ContainsAny(text, "\n\r") {
+		return text, err
+	}
+	_, err = o.bindView()
+	if _, invalid := errors.AsType[invalidView](err); invalid {
+		return parse.OnOneLine(text), nil
+	}
+	return text, err
+}
+
+func (o *object) viewText() (string, error) {
 	spec, st, err := o.in.parseView(o.View)
 	if _, invalid := errors.AsType[invalidView](err); invalid {
 		return parse.Skim(o.View.Create, o.View.SQLMode).Shown(parse.ViewObject, definerClause(o.View.Definer)), o.passOverInvalid(err)

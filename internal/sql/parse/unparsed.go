@@ -51,3 +51,14 @@ func (u Unparsed) Shown(of Object, definer string) string {
 	}
 	return portableText(u.text, u.tokens[:at]) + " " + definer + " " + write(u.tokens[at:])
 }
+
+// OnOneLine respells a shown text without line breaks. That changes a name which has one.
+func OnOneLine(text string) string {
+	breaks := strings.NewReplacer("\n", `\n`, "\r", `\r`)
+	return writeTokens(Lex(text), func(t Token) string {
+		if t.Kind == String && strings.ContainsAny(t.Text, "\n\r") {
+			t.Text = quote(t.Value())
+		}
+		return breaks.Replace(portableToken(t))
+	}, func(gap Extent) string { return strings.Repeat(" ", min(gap.End-gap.Start, 1)) })
+}

@@ -169,6 +169,20 @@ func TestCodeThatNoLongerParsesIsNamedAndShown(t *testing.T) {
 	f.verify()
 }
 
+// mysqldump --force writes an invalid view after "-- ". Any further line would be run by whoever loads the dump.
+func TestAnInvalidViewIsShownOnOneLine(t *testing.T) {
+	f := newFixture(t)
+	const query = "select 'x\ny' as `p\nq`\nfrom t"
+	f.exec("create table t (a int)", "create view orphan as "+query, "create view unparsed as "+query, "drop table t")
+	overwrite(f, catalog.EntryKey("unparsed"), func(e *catalog.Entry) { e.View.Create += " high_priority" })
+	for _, view := range []string{"orphan", "unparsed"} {
+		if shown := f.answer("show create view " + view); strings.Contains(shown, "\n") || !strings.Contains(shown, `select 'x\ny' as`) {
+			t.Errorf("%s is shown as %s", view, shown)
+		}
+	}
+	f.exec("drop view unparsed")
+}
+
 // Release 0.1.0 made such views. What SHOW CREATE gives is loaded under the default sql_mode.
 func TestAViewThatJoinsWithPipesIsShownWithConcat(t *testing.T) {
 	f := newFixture(t)
