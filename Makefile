@@ -6,7 +6,7 @@ GO_TEST := go test -vet=off -tags $(TAGS),invariants
 # Every target compiles in the same way, so that they share compiled packages. Tracebacks need no DWARF, and lint runs vet.
 export CGO_ENABLED := 0
 export GOFLAGS += -gcflags=all=-dwarf=false
-CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools|Feed.*|MovingIn.*)$$
+CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools|Programs|Feed.*|MovingIn.*)$$
 LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTheStore|AnAccountThatKeepsEndingNodesIsHeldOff|Smoke|Seasons)$$
 AZURITE := bin/azurite/node_modules/.bin/azurite-blob
 STORES := bin/versitygw bin/minio/bin/minio bin/fake-gcs-server $(AZURITE)
@@ -140,7 +140,7 @@ RACE = CGO_ENABLED=1 $(GO_TEST) -race -short -timeout 1h
 
 # These run clusters with real leases, and the detector slows them tenfold. So they do not share their cores.
 race-leases:
-	$(RACE) -p 1 -skip '^TestFeed' ./test ./internal/cluster ./internal/server
+	$(RACE) -p 1 -skip '^Test(Feed|Programs)' ./test ./internal/cluster ./internal/server
 
 race-others:
 	$(RACE) $$(go list -tags $(TAGS) ./... | grep -Ev 'varve/(test|internal/cluster|internal/server)$$')

@@ -55,6 +55,19 @@ What differs now:
 
 Among mutated statements that all three refuse, the two parsers' messages differed for 20,751. The text after "near" was MySQL 8.4's for 16,988 of the new parser's, and for 2,261 of the old one's.
 
+## A second check, from outside
+A model that had not written the parser made 62,845 bodies of procedures from 68 statements. It put each of 43 phrases at each position, deleted each token, and put parentheses around runs of tokens.
+Release 0.2.0 parsed 15,706. The new parser refused 10,410 of those, and so did both MySQL 8.4 and MariaDB 10.11. It parsed all 4,810 that either of them did.
+
+Release 0.2.0 then stored the queries and writes that both parse, as views, procedures and triggers, and the new build opened its store. Of 6,631 uses that had worked, 281 changed.
+279 have `sql_buffer_result` where it is now a name, as it is in MySQL. The other two are `UPDATE quick w`, where `quick` is too.
+Checks, defaults and generated columns are stored as printed from their trees, so the ignored words never reached them.
+
+What we had not checked was the fate of code that no longer parses. Listings passed over it with a warning, which no dump reads, so **a dump lost such a trigger or procedure in silence**.
+`SHOW CREATE` could not give the text that the error told the user to make again. Using a view or a procedure gave a bare 1064, as if the user's own statement were wrong.
+Now the error names the object, and the text is shown from its tokens, in the spelling that is safe in a dump. Loading that dump fails at that statement.
+We considered parsing only the header and passing over the body. But the stray word may be in the header.
+
 ## Speed
 `BenchmarkParse`, in CPU time with the collector's. The machine was loaded, so all six builds ran at once on one core, and only their ratios count. These are medians of three runs; the worst run was up to 40% slower, for every build alike.
 

@@ -2,16 +2,13 @@ package test
 
 import (
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
@@ -37,18 +34,15 @@ func TestAdminTools(t *testing.T) {
 	})
 	t.Run("mycli", func(t *testing.T) { expect(t, `Uptime:\s+[1-9]`, "mycli", "shop", "-e", "status") })
 	t.Run("phpMyAdmin", func(t *testing.T) {
-		site := startPHPMyAdmin(t, host, port)
+		get := startPHPMyAdmin(t, host, port)
 		broken := regexp.MustCompile(`#\d{4} - [^<]*|Fatal error[^<]*|Division by zero|(Warning|Error)</strong> in[^<]*`)
 		for _, server := range []string{"1", "2"} {
 			for _, route := range strings.Fields(`/ /server/status /server/status/queries /server/status/variables /server/status/processes /server/status/advisor
 				/server/databases&statistics=1 /server/variables /server/privileges /database/structure&db=shop /database/events&db=shop
 				/sql&db=shop&table=t&pos=0 /table/structure&db=shop&table=t`) {
-				response, err := http.Get(site + "/index.php?server=" + server + "&route=" + route)
-				must(t, err)
-				page, _ := io.ReadAll(response.Body)
-				response.Body.Close()
-				if response.StatusCode != http.StatusOK || broken.Match(page) || !strings.Contains(string(page), `id="page_content"`) {
-					t.Errorf("%s, for account %s: status %d, %s", route, server, response.StatusCode, broken.Find(page))
+				page := get("/index.php?server=" + server + "&route=" + route)
+				if broken.MatchString(page) || !strings.Contains(page, `id="page_content"`) {
+					t.Errorf("%s, for account %s: %s", route, server, broken.FindString(page))
 				}
 			}
 		}
@@ -56,7 +50,7 @@ func TestAdminTools(t *testing.T) {
 }
 
 // startPHPMyAdmin serves a copy of Debian's package, whose first server logs in as root and whose second as a tenant.
-func startPHPMyAdmin(t *testing.T, host, port string) (url string) {
+func startPHPMyAdmin(t *testing.T, host, port string) (get func(path string) string) {
 	const installed = "/usr/share/phpmyadmin"
 	need(t, "php")
 	_, err := os.Stat(installed)
@@ -71,14 +65,5 @@ func startPHPMyAdmin(t *testing.T, host, port string) (url string) {
 	must(t, os.WriteFile(config, []byte(settings), 0o644))
 
 	php := exec.CommandContext(t.Context(), "php", "-d", "session.save_path="+t.TempDir(), "-S", address, "-t", dir)
-	must(t, php.Start())
-	t.Cleanup(func() { php.Wait() })
-	for range 300 {
-		if conn, err := net.Dial("tcp", address); err == nil {
-			conn.Close()
-			break
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	return "http://" + address
+	return serveHTTP(t, php, address)
 }

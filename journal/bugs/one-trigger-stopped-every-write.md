@@ -11,6 +11,6 @@ not after the first `ON`. A table cannot be given a name that begins with `@`, s
 
 A stored trigger that does not parse is kept as it is, and its table is read from its tokens. Writes to that table fail with 1602, since to skip the
 trigger would change their results. Other tables work, as do `DROP TRIGGER` and `DROP TABLE`, and a rename that makes the text parse again.
-Listings pass over such a trigger or view with a warning, and `varve check` names it.
+Listings warn of such a trigger or view, and `varve check` names it. At first they left the trigger out, [and so did dumps](../parser.md#a-second-check-from-outside).
 
 **Tests.** `storage/unparsable_test.go`.
