@@ -32,3 +32,7 @@ We compared each of 33 types with MySQL 8.4, and then random tables of up to 18 
 - If the bitmap ends with a whole byte, all of that byte is set. So there MySQL cannot tell `NULL` from the default, and nor do we. Only the random tables showed this: 47 of 600 differed, and now none of another 600 does.
 
 With a multi-valued index the values differ. We did not work out what MySQL sums for that hidden column.
+
+## Distances for tenants
+`ST_Distance_Sphere` needed `SUPER`, like [every spatial function](spatial.md), so no application could use it. The reason is that a call cannot be interrupted.
+That does not hold for `POINT`, or for a distance between two values of a point's length, so any account may now make those calls. Spatial columns still need `SUPER`.

@@ -12,7 +12,7 @@ import (
 )
 
 // SpatialGuard is a session that may refuse spatial functions. They cannot be interrupted,
-// so only an account that is trusted anyway may call them.
+// so only an account that is trusted anyway may make any but the quick calls.
 type SpatialGuard interface{ PermitSpatial(*sql.Context) error }
 
 const spatialTitle = "Spatial functions"
@@ -51,7 +51,7 @@ func getterOrSetter(get, set *Function) *Function {
 }
 
 func (a *Arguments) spatial(f spatial.Function) any {
-	if guard, ok := a.Env.Ctx.Session.(SpatialGuard); ok {
+	if guard, ok := a.Env.Ctx.Session.(SpatialGuard); ok && !f.IsQuick(spatialArguments{a}) {
 		if err := guard.PermitSpatial(a.Env.Ctx); err != nil {
 			return a.Fail(err)
 		}

@@ -58,6 +58,12 @@ func (c call) srid(i int, otherwise uint32) uint32 {
 	return uint32(c.Int(i))
 }
 
+// IsQuick reports whether a call takes constant time and memory, so that any account may make it.
+func (f Function) IsQuick(arguments Arguments) bool {
+	const pointBytes = 25
+	return f.Names == "point" || f.Names == "st_distance_sphere" && len(arguments.Bytes(0)) == pointBytes && len(arguments.Bytes(1)) == pointBytes
+}
+
 // Eval returns a value of the function's Result, or nil.
 func (f Function) Eval(arguments Arguments) (result any, err error) {
 	defer sqlerr.Catch(&err)
