@@ -198,7 +198,7 @@ func manual() string {
 			}
 		}
 	}
-	fmt.Fprintf(&page, "\n## Spatial functions\n\nEach call needs `SUPER`, except `POINT`, and `ST_DISTANCE_SPHERE` of two points. Measures and relations work in a plane. In SRID 4326 only `ST_DISTANCE_SPHERE` does, and other geographic systems are refused.\n\n%s\n", strings.Join(spatial, ", "))
+	fmt.Fprintf(&page, "\n## Spatial functions\n\nAll but `POINT` and `ST_DISTANCE_SPHERE` need `SUPER`. Measures and relations work in a plane. In SRID 4326 only `ST_DISTANCE_SPHERE` does, and other geographic systems are refused.\n\n%s\n", strings.Join(spatial, ", "))
 	fmt.Fprintf(&page, "\n## Aggregates\n\n`%s`\n", strings.ToUpper(strings.Join(slices.Sorted(maps.Keys(aggregates)), "`, `")))
 	return page.String()
 }
