@@ -256,7 +256,7 @@ func TestADatabaseChangesLogsWithItsLoadAndNeverPauses(t *testing.T) {
 		a := w.sharing(w.store.Bucket("a"), 3)
 		d := a.dbs[0]
 		for round := range 2 {
-			if wait := w.load(d, fmt.Sprint("busy", round), 400, 10*time.Millisecond, strings.Repeat("x", 30<<10)); wait > time.Second {
+			if wait := w.load(d, fmt.Sprint("busy", round), 400, 10*time.Millisecond, strings.Repeat("x", 40<<10)); wait > time.Second {
 				w.Errorf("a commit waited %v on the way to its own log", wait)
 			}
 			w.wantShared(false, d)
