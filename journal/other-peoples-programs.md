@@ -31,7 +31,10 @@ We compared each of 33 types with MySQL 8.4, and then random tables of up to 18 
 - The hidden column of an index on an expression counts.
 - If the bitmap ends with a whole byte, all of that byte is set. So there MySQL cannot tell `NULL` from the default, and nor do we. Only the random tables showed this: 47 of 600 differed, and now none of another 600 does.
 
-With a multi-valued index the values differ. We did not work out what MySQL sums for that hidden column.
+With a multi-valued index the values differ. MySQL's own differed between two runs on the same rows.
+
+On a loaded machine, 160,000 rows of four columns took 162-185 ms, and MySQL 77. Making each `CHAR`'s padding once brought that to 96-101 ms, when MySQL took 105-107.
+A `TIMESTAMP` column is still slow, since it goes through `UNIX_TIMESTAMP`: 267-331 ms against 85-87 (three runs each).
 
 ## Distances for tenants
 `ST_Distance_Sphere` needed `SUPER`, like [every spatial function](spatial.md), so no application could use it. The reason is that a call cannot be interrupted.

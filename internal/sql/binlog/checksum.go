@@ -115,19 +115,19 @@ func recordEncoding(kind query.Type, stored catalog.Type, t sql.Type) func([]byt
 	text, isString := t.(sql.StringType)
 	switch {
 	case isString:
+		var blank []byte
+		if padding := encodeText(paddings[kind], text.Collation()); len(padding) > 0 {
+			blank = slices.Repeat(padding, int(stored.Size*text.CharacterSet().MaxLength())/len(padding))
+		}
 		return func(dst []byte, v any) []byte {
 			data, _ := v.([]byte)
 			if v, ok := v.(string); ok {
 				data = encodeText(v, text.Collation())
 			}
-			padding, isFixed := paddings[kind]
-			if !isFixed {
+			if len(data) >= len(blank) {
 				return data
 			}
-			for dst = append(dst, data...); int64(len(dst)) < stored.Size*text.CharacterSet().MaxLength(); {
-				dst = append(dst, encodeText(padding, text.Collation())...)
-			}
-			return dst
+			return append(append(dst, data...), blank[len(data):]...)
 		}
 	case types.IsGeometry(t):
 		return func(_ []byte, v any) []byte { return v.(types.GeometryValue).Serialize() }
