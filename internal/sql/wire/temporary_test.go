@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -44,3 +45,19 @@ func TestTemporaryTablesCommitNothing(t *testing.T) {
 		t.Errorf("%d records were logged, and not just the one of the ordinary table", got)
 	}
 }
+
+// A temporary table has no database under it. So this finds any statement that reaches for one.
+func TestNoScriptPanicsOnTemporaryTables(t *testing.T) {
+	forEachScenario(t, func(script string) bool { return !unsuitable.MatchString(script) }, func(t *testing.T, script string) {
+		c := newRig(t, wire.Config{}).dial("root@/d").must("create temporary table t (id int primary key, v int)", "insert into t values (1, 10), (2, 20)")
+		for _, line := range scriptLine.FindAllStringSubmatch(script, -1) {
+			query, _, _ := strings.Cut(strings.Replace(line[2], "create table", "create temporary table", 1), " => ")
+			if c.run(query) == "error 1815" {
+				t.Errorf("%s: %v", query, c.lastErr)
+			}
+		}
+	})
+}
+
+// unsuitable matches the scripts that wait, panic on purpose, or could change what all tests share.
+var unsuitable = regexp.MustCompile(`(?i)global|persist|panics|sleep|=> (blocks|queues)`)
