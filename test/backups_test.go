@@ -110,6 +110,7 @@ func TestTheRunbookForALostRegion(t *testing.T) {
 	via.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE ROLE seller, auditor", "GRANT SELECT ON shop.photo TO seller",
 		`CREATE USER clerk IDENTIFIED WITH caching_sha2_password BY 'it''s secret'`, "GRANT seller, auditor TO clerk", "SET DEFAULT ROLE seller TO clerk",
 		"SET GLOBAL wait_timeout = 4321", "SET GLOBAL time_zone = '+02:00'", "CALL varve.set_default_retention('30d')")
+	via.commit("CREATE USER rotated IDENTIFIED BY 'old' ACCOUNT LOCK", "ALTER USER rotated IDENTIFIED BY 'new' RETAIN CURRENT PASSWORD")
 	early := via.commit(addPhoto("shop", "fern"))
 	via.varve(0, "", "move", "shop", "--to", "node1")
 
@@ -150,6 +151,10 @@ func TestTheRunbookForALostRegion(t *testing.T) {
 	defer clerk.Close()
 	expectPhotos(t, clerk, "shop.photo", "fern,moss")
 	expectPhotos(t, clerk, "studio.photo", "Error 1044")
+	rotated, err := sql.Open("mysql", "rotated:old@tcp("+west.MySQL+")/")
+	must(t, err)
+	defer rotated.Close()
+	expectPhotos(t, rotated, "shop.photo", "Error 3118") // which only a right password gets
 	var settings string
 	must(t, clerk.QueryRow("SELECT CONCAT(@@GLOBAL.wait_timeout, @@time_zone)").Scan(&settings))
 	if settings != "4321+02:00" {
