@@ -67,3 +67,15 @@ In MySQL a new account has no default roles. Here it has all its roles until som
 A script for MySQL that uses a role sets it as a default or chooses it, and then gets MySQL's behaviour. One that grants a role and does neither gets more than it would there.
 
 A change of default roles reaches open sessions, as a grant does. In MySQL it waits for their next login. Both statements need `varve upgrade`, since a node of 0.2.0 would keep every role active.
+
+## A lock, and a second password
+
+Both follow MySQL 8.4's answers. Error 3118 comes only after a right password. A locked account with no password, as a role is, gives 1045, so that a stranger cannot find roles by name.
+
+The second password is in the account's attributes, so backups keep it with no new format. A login that fails on the first tries a copy of the account
+that has the second in its place, and so each plugin's check is written once.
+
+A login used to be refused if its account's hash changed between the proof and the reply. That would fail logins at the very moment of
+`RETAIN CURRENT PASSWORD`, whose purpose is that none fail. Now the hash that was proved need only still be one of the two.
+
+Release 0.2.0 refuses all these statements, so none is ignored there. But it would refuse a second password, so both wait for the cluster's version.
