@@ -35,3 +35,7 @@ One run each, on four cores of a loaded machine, with a secondary index of scatt
 |---|---|---|---|
 | 247 MB, 3 million rows | 8 GiB | 25 | 2.7 GB |
 | the same | 1 GiB | 49 | 0.94 GB |
+| 10.1 GB, 10 million rows of 1 KB that compress well | 8 GiB | 193 | 7.3 GB |
+| the same, with the client killed after 5.8 GB | 1 GiB | 430 | 1.0 GB |
+
+The last left the table empty and writable. Its node used a sixth of a core: the job was waiting for the uploads of its blocks.
