@@ -16,7 +16,7 @@ func TestSlowLongStatementsDoNotKeepOtherDatabasesFromEveningTheLoad(t *testing.
 	c := newCrowd(t)
 	defer c.stop()
 	for i := 0; i < 8; i += 2 {
-		defer c.nodes[0].Opened(c.tenants[i].id).Hold()()
+		defer c.nodes[0].Opened(c.tenants[i].id).Hold().Release()
 	}
 	eventually(t, "the five that are free have moved", func() bool { return c.nodes[0].Len() <= 4 })
 }
@@ -39,7 +39,7 @@ func TestSlowLongStatementsDoNotKeepOtherDatabasesFromBeingDrained(t *testing.T)
 		if i%6 == 5 {
 			free = append(free, id)
 		} else {
-			defer manager.Hold()()
+			defer manager.Hold().Release()
 		}
 	}
 	other.Serve()

@@ -38,7 +38,7 @@ func TestWhoDoesNotWaitBehindABacklogForAdmission(t *testing.T) {
 		}
 		synctest.Wait()
 		retry, holding := w.Begin(Options{Restarts: 1}), w.Begin(Options{})
-		holding.Advise(Statement{Holding: true})
+		holding.Advise(Statement{Holding: new(Hold).Urgency()})
 		for _, tx := range []*Txn{retry, holding} {
 			defer tx.Abort()
 			began := time.Now()

@@ -6,18 +6,30 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // holds lists the work that would fail, and not just start over, if its database were handed to another node.
 type holds struct {
 	mu       sync.Mutex
-	held     map[chan struct{}]time.Time // each is closed when its work ends, and has the time at which that began
+	held     map[*Hold]time.Time // when each began
 	refusals int
 	resumed  chan struct{} // closed when refusals returns to zero
 }
 
-// Hold has AwaitHolds wait until release is called. While holds are being refused, it holds nothing and returns nil.
-func (m *Manager) Hold() (release func()) {
+// Hold is one such piece of work.
+type Hold struct {
+	all     *holds
+	ended   chan struct{}
+	urgency lock.Urgency
+}
+
+// hurryLimit is how long awaited work may pass others. Procedures that loop could otherwise keep a row to themselves.
+const hurryLimit = 10 * time.Second
+
+// Hold has AwaitHolds wait until its Release. While holds are being refused, it holds nothing and returns nil.
+func (m *Manager) Hold() *Hold {
 	h := m.holds
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -25,16 +37,27 @@ func (m *Manager) Hold() (release func()) {
 		return nil
 	}
 	if h.held == nil {
-		h.held = map[chan struct{}]time.Time{}
+		h.held = map[*Hold]time.Time{}
 	}
-	ended := make(chan struct{})
-	h.held[ended] = time.Now()
-	return func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		delete(h.held, ended)
-		close(ended)
+	hold := &Hold{all: h, ended: make(chan struct{})}
+	h.held[hold] = time.Now()
+	return hold
+}
+
+// Release ends the hold.
+func (h *Hold) Release() {
+	h.all.mu.Lock()
+	defer h.all.mu.Unlock()
+	delete(h.all.held, h)
+	close(h.ended)
+}
+
+// Urgency returns Statement.Holding for the work's transactions. h may be nil.
+func (h *Hold) Urgency() *lock.Urgency {
+	if h == nil {
+		return nil
 	}
+	return &h.urgency
 }
 
 // Held reports whether there is a hold.
@@ -55,12 +78,20 @@ func (m *Manager) LongestHold() (longest time.Duration) {
 }
 
 // AwaitHolds returns nil once the holds that exist now have ended, or the database has stopped.
+// They go ahead of other transactions meanwhile, or else it would wait for the whole of a flooded database's backlog.
 func (m *Manager) AwaitHolds(ctx context.Context) error {
 	m.holds.mu.Lock()
 	held := slices.Collect(maps.Keys(m.holds.held))
 	m.holds.mu.Unlock()
-	for _, ended := range held {
-		if err := m.awaitWhileOpen(ctx, ended); err != nil {
+	var urgencies []*lock.Urgency
+	for _, hold := range held {
+		urgencies = append(urgencies, hold.Urgency())
+	}
+	calm := sync.OnceFunc(m.contention.Hurry(urgencies))
+	defer calm()
+	defer time.AfterFunc(hurryLimit, calm).Stop()
+	for _, hold := range held {
+		if err := m.awaitWhileOpen(ctx, hold.ended); err != nil {
 			return err
 		}
 	}

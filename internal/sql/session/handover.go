@@ -17,7 +17,7 @@ var errHandingOver = fmt.Errorf("%w for a move to another node", base.ErrClosed)
 
 // handoverHold is the running statement's part in a handover. It lasts through the statement's retries after conflicts.
 type handoverHold struct {
-	unhold  func() // nil unless it has a hold
+	hold    *txn.Hold // or nil
 	refused *txn.Manager
 }
 
@@ -25,11 +25,11 @@ type handoverHold struct {
 func (tx *txnManager) holdDatabase(d *storage.Database) error {
 	tx.waits.admission.Spare()
 	h := &tx.handover
-	if h.unhold != nil || d == nil || d.Elsewhere() != nil || tx.run.replaying {
+	if h.hold != nil || d == nil || d.Elsewhere() != nil || tx.run.replaying {
 		return nil
 	}
-	h.unhold = d.Manager().Hold()
-	if h.unhold == nil {
+	h.hold = d.Manager().Hold()
+	if h.hold == nil {
 		h.refused = d.Manager()
 		return tx.run.fail(errHandingOver)
 	}
@@ -49,9 +49,9 @@ func (tx *transaction) databaseInUse() *storage.Database {
 
 // release lets a handover go ahead.
 func (h *handoverHold) release() {
-	if h.unhold != nil {
-		h.unhold()
-		h.unhold = nil
+	if h.hold != nil {
+		h.hold.Release()
+		h.hold = nil
 	}
 }
 

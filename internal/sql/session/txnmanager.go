@@ -108,7 +108,7 @@ func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 func (tx *txnManager) advise(t *dbTxn) {
 	run := tx.run
 	writes := run.forWrite || run.statement.Is(parse.Writes)
-	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.Unrepeatable) || tx.log.lost, Holding: tx.handover.unhold != nil})
+	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.Unrepeatable) || tx.log.lost, Holding: tx.handover.hold.Urgency()})
 }
 
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {

@@ -127,8 +127,8 @@ func (s *Manager) hold(ctx context.Context, id base.DatabaseID) (_ *db.DB, relea
 			return nil, nil, err
 		}
 		m.Begin(txn.Options{ReadOnly: true}).Abort()
-		if release := m.Hold(); release != nil {
-			return m.DB(), release, nil
+		if hold := m.Hold(); hold != nil {
+			return m.DB(), hold.Release, nil
 		}
 		if err := m.AwaitHandover(ctx); err != nil {
 			return nil, nil, err

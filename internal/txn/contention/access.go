@@ -1,5 +1,7 @@
 package contention
 
+import "github.com/varvedb/varve/internal/txn/lock"
+
 // Access says how a read is to be scheduled. Every kind is serializable, apart
 // from the keys that SkipLocked leaves out.
 type Access struct {
@@ -29,8 +31,8 @@ type Statement struct {
 	OnlyReads bool
 	// Final says that the transaction can no longer be run again, so that a conflict would be its end.
 	Final bool
-	// Holding says that a handover of the database would have to wait for the statement.
-	Holding bool
+	// Holding is set if a handover of the database would have to wait for the statement, and raised while one does.
+	Holding *lock.Urgency
 }
 
 // Mode is the lock that a read takes.

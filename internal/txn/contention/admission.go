@@ -195,7 +195,7 @@ func (s *Scheduler) awaitAdmission(ctx context.Context) error {
 		bounded, cancel = context.WithTimeout(ctx, s.lockTimeout())
 		defer cancel()
 	}
-	s.ticket, s.admitted = s.shared.admission.enter(bounded, s.statement.Holding), true
+	s.ticket, s.admitted = s.shared.admission.enter(bounded, s.statement.Holding != nil), true
 	waited := time.Since(began)
 	s.admissionWait += waited
 	s.loseWaits()

@@ -23,6 +23,9 @@ func (c *Controller) Init(d lock.Database, commits func() uint64) {
 	c.locks.Database, c.admission.commits = d, commits
 }
 
+// Hurry lets the statements that have these urgencies pass all others, until calm is called.
+func (c *Controller) Hurry(urgencies []*lock.Urgency) (calm func()) { return c.locks.Hurry(urgencies) }
+
 // Stats counts what a database's schedulers have done.
 type Stats struct {
 	HeldBack    uint64 // transactions that had to wait to be admitted

@@ -177,6 +177,9 @@ func (s *Scheduler) Optimistic() bool { return s.optimistic }
 func (s *Scheduler) Advise(statement Statement) {
 	s.statement = statement
 	s.final.Store(statement.Final)
+	if s.locks != nil {
+		s.locks.SetUrgency(statement.Holding)
+	}
 }
 
 // Final returns the last Statement.Final.

@@ -21,7 +21,7 @@ func (o *Owner) NewChild() *Owner {
 		panic("lock: a child cannot have children")
 	}
 	child := o.table.NewOwner()
-	child.parent, child.label = o, o.label
+	child.parent, child.label, child.urgency = o, o.label, o.urgency
 	return child
 }
 

@@ -107,7 +107,8 @@ type Owner struct {
 	parent *Owner // see child.go
 	label  Label
 
-	volunteers bool // changes only while the owner is not waiting
+	volunteers bool     // changes only while the owner is not waiting
+	urgency    *Urgency // likewise
 	waited     time.Duration
 
 	// A read for update is followed by a write of the same key, which need not

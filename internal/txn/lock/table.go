@@ -165,7 +165,7 @@ func (t *Table) tryLocked(c *claim) bool {
 		}
 	}
 	if !alone {
-		c.jumps = c.jumps || t.heldByFollowerLocked(c)
+		c.jumps = c.jumps || c.owner.urgency.Raised() || t.heldByFollowerLocked(c)
 		if t.blockedLocked(c) {
 			return false
 		}
