@@ -19,7 +19,7 @@ type Source interface {
 	Done() <-chan struct{}
 	Visible() base.Seq
 	Confirm(context.Context, base.Seq) error
-	ReadBlob(context.Context, base.BlobRef) ([]byte, error)
+	ReadChunks(context.Context, base.BlobRef, base.Chunks) ([]byte, error)
 }
 
 // NewReplicaManager returns a Manager whose transactions only read. A read that must go to the owner fails with a *base.Elsewhere.

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/objstore"
 )
 
 // An upload that did not commit is kept this long, since a client that is told
@@ -78,17 +79,17 @@ func (u *upload) failed(ctx context.Context) bool {
 
 // ReadBlob returns a blob that the transaction has uploaded, or has read the ref of.
 func (t *Txn) ReadBlob(ctx context.Context, ref base.BlobRef) ([]byte, error) {
-	return t.BlobReader(ref)(ctx)
+	return t.BlobReader(ref)(ctx, ref.AllChunks())
 }
 
-// BlobReader returns a ReadBlob that any goroutine may call. It works after the
+// BlobReader returns a reader that any goroutine may call. It works after the
 // transaction has ended too, until the blob is collected.
-func (t *Txn) BlobReader(ref base.BlobRef) func(context.Context) ([]byte, error) {
+func (t *Txn) BlobReader(ref base.BlobRef) base.ChunkReader {
 	own := t.uploadOf(ref)
-	return func(ctx context.Context) ([]byte, error) {
+	return func(ctx context.Context, chunks base.Chunks) ([]byte, error) {
 		if own != nil {
 			if data, pending := own.Pending(); pending {
-				return data, nil
+				return chunks.Of(data), nil
 			}
 			if err := own.Wait(ctx); err != nil {
 				return nil, t.report(err)
@@ -96,8 +97,54 @@ func (t *Txn) BlobReader(ref base.BlobRef) func(context.Context) ([]byte, error)
 		}
 		w := t.watch(ctx)
 		defer w.close()
-		data, err := t.m.source.ReadBlob(w.observed, ref)
+		data, err := t.m.source.ReadChunks(w.observed, ref, chunks)
 		return data, t.report(w.explain(err))
+	}
+}
+
+// StartReading fetches chunks in the background, for a reader who may never want them. So neither the
+// time that it takes nor its failure concerns the transaction, until wait is called. stop must be called.
+// If the blob is the transaction's own upload, it starts nothing, and wait reads it.
+func (t *Txn) StartReading(ctx context.Context, ref base.BlobRef, chunks base.Chunks) (wait func(context.Context) ([]byte, error), stop func()) {
+	if t.uploadOf(ref) != nil {
+		read := t.BlobReader(ref)
+		return func(ctx context.Context) ([]byte, error) { return read(ctx, chunks) }, func() {}
+	}
+	var data []byte
+	var err error
+	done := make(chan struct{})
+	unobserved, cancel := context.WithCancel(objstore.WithPriority(context.Background(), objstore.PriorityOf(ctx)))
+	go func() {
+		defer close(done)
+		data, err = t.m.source.ReadChunks(unobserved, ref, chunks)
+	}()
+	wait = func(ctx context.Context) ([]byte, error) {
+		if err := t.awaitRead(ctx, done); err != nil {
+			return nil, t.report(err)
+		}
+		return data, t.report(err)
+	}
+	return wait, func() {
+		cancel()
+		<-done
+	}
+}
+
+// awaitRead waits for a read in the background as if it were the transaction's own.
+func (t *Txn) awaitRead(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	default:
+	}
+	w := t.watch(ctx)
+	defer w.close()
+	defer base.Stall(w.observed)()
+	select {
+	case <-done:
+		return nil
+	case <-w.Done():
+		return w.explain(w.Err())
 	}
 }
 

@@ -63,7 +63,7 @@ func (s *Store) Write(ctx context.Context, ref base.BlobRef, data []byte) error 
 	if int64(len(data)) != ref.Bytes {
 		return fmt.Errorf("blob %v has %d bytes, but its ref says %d", ref.ID, len(data), ref.Bytes)
 	}
-	return eachChunk(ctx, ref, func(ctx context.Context, i int) error {
+	return eachChunk(ctx, ref, ref.AllChunks(), func(ctx context.Context, i int) error {
 		chunk, sum := encodeChunk(part(data, i))
 		if sum != ref.Sums[i] { // it could never be read
 			return fmt.Errorf("chunk %d of blob %v has changed since it was described", i, ref.ID)
@@ -74,13 +74,18 @@ func (s *Store) Write(ctx context.Context, ref base.BlobRef, data []byte) error 
 
 // Read returns a blob. The caller must not modify it: other readers may share it.
 func (s *Store) Read(ctx context.Context, ref base.BlobRef) ([]byte, error) {
-	if len(ref.Sums) == 1 && base.ChunkCount(ref.Bytes) == 1 {
-		return s.readChunk(ctx, ref, 0)
+	return s.ReadChunks(ctx, ref, ref.AllChunks())
+}
+
+// ReadChunks is Read for some of a blob's chunks. Less than a chunk could not be checked.
+func (s *Store) ReadChunks(ctx context.Context, ref base.BlobRef, chunks base.Chunks) ([]byte, error) {
+	if chunks.End == chunks.First+1 && len(ref.Sums) == base.ChunkCount(ref.Bytes) {
+		return s.readChunk(ctx, ref, chunks.First)
 	}
-	data := make([]byte, ref.Bytes)
-	err := eachChunk(ctx, ref, func(ctx context.Context, i int) error {
+	data := make([]byte, chunks.Bytes(ref))
+	err := eachChunk(ctx, ref, chunks, func(ctx context.Context, i int) error {
 		chunk, err := s.readChunk(ctx, ref, i)
-		copy(part(data, i), chunk)
+		copy(part(data, i-chunks.First), chunk)
 		return err
 	})
 	if err != nil {
@@ -103,14 +108,14 @@ func (s *Store) readChunk(ctx context.Context, ref base.BlobRef, i int) ([]byte,
 	return s.cache.Get(ctx, key, cache.Bulk, cache.Source{Fetch: fetch, Decode: decode})
 }
 
-// eachChunk calls do for every chunk, several at a time, until one call fails.
-func eachChunk(ctx context.Context, ref base.BlobRef, do func(ctx context.Context, i int) error) error {
+// eachChunk calls do for each of chunks, several at a time, until one call fails.
+func eachChunk(ctx context.Context, ref base.BlobRef, chunks base.Chunks, do func(ctx context.Context, i int) error) error {
 	if len(ref.Sums) != base.ChunkCount(ref.Bytes) {
 		return fmt.Errorf("blob %v has %d checksums for %d bytes", ref.ID, len(ref.Sums), ref.Bytes)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChunks)
-	for i := range ref.Sums {
+	for i := chunks.First; i < chunks.End; i++ {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err

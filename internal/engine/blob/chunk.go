@@ -13,7 +13,7 @@ var chunkFormat = codec.Format{Magic: "VBLB", Version: 1}
 
 // part returns the bytes of a blob that go in chunk i.
 func part(data []byte, i int) []byte {
-	return data[i*base.ChunkBytes : min((i+1)*base.ChunkBytes, len(data))]
+	return base.Chunks{First: i, End: i + 1}.Of(data)
 }
 
 // StoredBytes returns the size of the object that is chunk i.

@@ -223,9 +223,9 @@ func (r *Replica) passOn(err error) error {
 	return err
 }
 
-// ReadBlob returns a large value of a snapshot.
-func (r *Replica) ReadBlob(ctx context.Context, ref base.BlobRef) ([]byte, error) {
-	data, err := r.log.Blobs.Read(ctx, ref)
+// ReadChunks returns a part of a large value of a snapshot.
+func (r *Replica) ReadChunks(ctx context.Context, ref base.BlobRef, chunks base.Chunks) ([]byte, error) {
+	data, err := r.log.Blobs.ReadChunks(ctx, ref, chunks)
 	return data, r.passOn(err)
 }
 

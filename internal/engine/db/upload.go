@@ -167,6 +167,11 @@ func (d *DB) uploadsInLocked(b kv.Batch) (uploads []*Upload, _ error) {
 
 // ReadBlob returns a large value that is committed, or whose upload has succeeded.
 func (d *DB) ReadBlob(ctx context.Context, ref base.BlobRef) ([]byte, error) {
-	data, err := d.log.Blobs.Read(ctx, ref)
+	return d.ReadChunks(ctx, ref, ref.AllChunks())
+}
+
+// ReadChunks is ReadBlob for a part of the value.
+func (d *DB) ReadChunks(ctx context.Context, ref base.BlobRef, chunks base.Chunks) ([]byte, error) {
+	data, err := d.log.Blobs.ReadChunks(ctx, ref, chunks)
 	return data, d.unlessReplaced(ctx, err)
 }

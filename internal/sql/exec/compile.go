@@ -70,9 +70,9 @@ func (c *compiler) build(n plan.Node, above, below plan.ColumnSet) operator {
 		return c.jsonTable(n)
 	case *plan.Filter:
 		c.filter = n
-		return filter(n, c.compile(n.Input, below))
+		return filter(n, c.compileFor(n.Exprs(), n.Input, below))
 	case *plan.Project:
-		return project(n, c.compile(n.Input, below))
+		return project(n, c.compileFor(n.Exprs(), n.Input, below))
 	case *plan.Limit:
 		return c.limit(n, below)
 	case *plan.Join:

@@ -48,13 +48,15 @@ func Compile(st *plan.Statement, options *Options) (*Program, error) {
 		c.options = *options
 	}
 	var results plan.ColumnSet
+	var shown []*expr.Expr
 	for _, result := range st.Results {
 		results.Add(result.Value.ID)
+		shown = append(shown, new(expr.Expr(result.Value)))
 	}
 	if len(st.Results) == 0 {
 		results = plan.SetOf(st.Root.Outputs()...)
 	}
-	c.program.root = c.compile(st.Root, results)
+	c.program.root = c.compileFor(shown, st.Root, results)
 	if c.scansDocuments {
 		c.program.root = parsing(c.program.root, results.IDs())
 	}

@@ -19,7 +19,7 @@ func (c *compiler) group(n *plan.Group, above, below plan.ColumnSet) operator {
 	below = below.Union(g.keys.reads())
 	g.kept, g.whole = outputsIn(n.Input, above), outputsIn(n.Input, below)
 	c.limited = c.limited && n.Streaming && len(n.Keys) > 0
-	input := c.compile(n.Input, below)
+	input := c.compileFor(n.Exprs(), n.Input, below)
 	switch {
 	case n.Streaming || len(n.Keys) == 0:
 	case n.Rollup != 0:

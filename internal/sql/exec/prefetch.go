@@ -1,6 +1,12 @@
 package exec
 
 import (
+	"cmp"
+	"errors"
+	"strings"
+
+	"github.com/dolthub/vitess/go/mysql"
+
 	"github.com/varvedb/varve/internal/sql/plan"
 )
 
@@ -20,21 +26,35 @@ func (c *compiler) prefetch(n *plan.Prefetch, above plan.ColumnSet) operator {
 	for _, scan := range n.Scans {
 		above = above.Union(plan.OuterColumns(scan))
 	}
-	input, kept, size := c.compile(n.Input, above), outputsIn(n.Input, above), firstBatchRows
-	if c.limited {
+	return c.inBatches(n, above, nil)
+}
+
+// inBatches is prefetch, and also reads ahead the large values in some columns.
+func (c *compiler) inBatches(n *plan.Prefetch, above plan.ColumnSet, large columns) operator {
+	input, kept, size, limited := c.compile(n.Input, above), outputsIn(n.Input, above), firstBatchRows, c.limited
+	if limited {
 		size = limitedBatchRows
 	}
-	if !mayReadAhead(n, c.limited) {
+	if !mayReadAhead(n, limited) {
 		return input
 	}
 	return func(x *execution, yield func() error) error {
 		b := &batch{Prefetch: n, x: x, yield: yield, kept: kept, size: size, memory: charge{x: x}}
+		b.large = largeValues{x: x, columns: large, limited: limited}
 		defer b.memory.release()
-		if err := input(x, b.add); err != nil {
+		defer b.empty()
+		err := input(x, b.add)
+		if err != nil && !isAboutValues(err) {
 			return err
 		}
-		return b.flush()
+		return cmp.Or(b.flush(), err) // the rows before a bad value may be all that are wanted
 	}
+}
+
+// isAboutValues reports whether an error is of SQL's classes for cardinality or data, and so concerns one row and not the transaction.
+func isAboutValues(err error) bool {
+	coded, ok := errors.AsType[*mysql.SQLError](err)
+	return ok && (strings.HasPrefix(coded.State, "21") || strings.HasPrefix(coded.State, "22"))
 }
 
 // mayReadAhead reports whether nobody can tell that the input is read, and the ranges evaluated, before their turn.
@@ -62,6 +82,7 @@ type batch struct {
 	size, rows  int
 	values      []any
 	memory      charge
+	large       largeValues
 }
 
 func (b *batch) add() error {
@@ -79,6 +100,7 @@ func (b *batch) add() error {
 	for _, p := range b.prefetchers {
 		p.Add()
 	}
+	b.large.add()
 	b.values = b.kept.save(b.x, b.values)
 	b.rows++
 	if err := b.memory.add(rowBytes(b.values[len(b.values)-len(b.kept):])); err != nil {
@@ -92,6 +114,7 @@ func (b *batch) add() error {
 
 // flush ends with the input's last row, which leaves that row's columns as the input left them.
 func (b *batch) flush() error {
+	defer b.empty()
 	before := b.x.trips()
 	for _, p := range b.prefetchers {
 		if err := p.Fetch(); err != nil {
@@ -104,8 +127,12 @@ func (b *batch) flush() error {
 			return err
 		}
 	}
-	clear(b.values)
 	b.cold, b.size = b.x.trips() > before, min(batchGrowth*b.size, maxBatchRows)
-	b.prefetchers, b.rows, b.values, b.memory.used = nil, 0, b.values[:0], 0
 	return nil
+}
+
+func (b *batch) empty() {
+	b.large.clear()
+	clear(b.values)
+	b.prefetchers, b.rows, b.values, b.memory.used = nil, 0, b.values[:0], 0
 }

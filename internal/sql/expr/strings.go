@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"math"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -60,9 +59,9 @@ var stringFunctions = []*Function{
 		func(a *Arguments) int64 { return times(1)(a) + a.size(0)*int64(len(a.values)-3) }, concatWithSeparator},
 	{"upper ucase", "S", joined, 0, times(1.5), changeCase(encodings.Encoder.Uppercase)},
 	{"lower lcase", "S", joined, 0, times(1.5), changeCase(encodings.Encoder.Lowercase)},
-	{"left", "Si", joined, 0, nil, func(a *Arguments) any { return a.slice(a.Text(0), 0, a.count(1, 0)) }},
-	{"right", "Si", joined, 0, nil, right},
-	{"substring substr mid", "Si[i", joined, 0, nil, substring},
+	{"left", "Si", joined, lazy, nil, left},
+	{"right", "Si", joined, lazy, nil, right},
+	{"substring substr mid", "Si[i", joined, lazy, nil, substring},
 	{"substring_index", "Ssi", joined, 0, nil, substringIndex},
 	{"ltrim", "S", joined, 0, nil, func(a *Arguments) any { return strings.TrimLeft(a.Text(0), " ") }},
 	{"rtrim", "S", joined, 0, nil, func(a *Arguments) any { return strings.TrimRight(a.Text(0), " ") }},
@@ -176,19 +175,6 @@ func changeCase(change func(encodings.Encoder, string) string) func(*Arguments) 
 		}
 		return change(charset.Encoder(), text)
 	}
-}
-
-func right(a *Arguments) any {
-	text, n := a.Text(0), a.count(1, 0)
-	return a.slice(text, max(a.length(text)-n, 0), n)
-}
-
-func substring(a *Arguments) any {
-	text, start := a.Text(0), a.count(1, 0)
-	if start < 0 {
-		start += a.length(text) + 1
-	}
-	return a.slice(text, start-1, a.count(2, math.MaxInt32))
 }
 
 func trimmer(leading, trailing bool) func(*Arguments) any {

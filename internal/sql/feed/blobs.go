@@ -31,8 +31,8 @@ type blob struct {
 }
 
 // BlobReader implements row.Blobs, but only for the cursor's own goroutine.
-func (c *cursor) BlobReader(ref base.BlobRef) func(context.Context) ([]byte, error) {
-	return func(ctx context.Context) ([]byte, error) {
+func (c *cursor) BlobReader(ref base.BlobRef) base.ChunkReader {
+	return base.CutFromWhole(func(ctx context.Context) ([]byte, error) {
 		if c.blobs.fetched[ref.ID] == nil {
 			if err := c.fetchFrom(ctx, ref); err != nil {
 				return nil, err
@@ -40,7 +40,7 @@ func (c *cursor) BlobReader(ref base.BlobRef) func(context.Context) ([]byte, err
 		}
 		b := c.blobs.fetched[ref.ID]
 		return b.data, b.err
-	}
+	})
 }
 
 func (c *cursor) fetchFrom(ctx context.Context, first base.BlobRef) error {

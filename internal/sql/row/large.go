@@ -17,7 +17,7 @@ import (
 type Blobs interface {
 	// BlobReader returns a function that fetches a blob. That may be called
 	// from any goroutine, and at any later time.
-	BlobReader(base.BlobRef) func(context.Context) ([]byte, error)
+	BlobReader(base.BlobRef) base.ChunkReader
 }
 
 // Uploader is where large values are written to.
@@ -51,7 +51,8 @@ func Failed(ctx context.Context, err error) error {
 type large struct {
 	ref   base.BlobRef
 	blobs Blobs
-	fetch func(context.Context) ([]byte, error)
+	fetch base.ChunkReader
+	ahead *upcoming // nil unless it is in a ReadAhead
 
 	// An expression often asks several times in a row. The bytes are held
 	// weakly, so that rows waiting in a sort do not pin theirs.
@@ -83,24 +84,49 @@ func sameBlob(a, b base.BlobRef) bool {
 
 func (l *large) blob() *large { return l }
 
-func (l *large) read(ctx context.Context) ([]byte, error) {
+// Extent says which bytes are wanted of a value of any size. It is empty, or within the value.
+type Extent func(size int) (start, end int)
+
+func whole(size int) (start, end int) { return 0, size }
+
+func (l *large) read(ctx context.Context) ([]byte, error) { return l.readExtent(ctx, whole) }
+
+// readExtent returns a slice of the chunks that it had to fetch.
+func (l *large) readExtent(ctx context.Context, wanted Extent) ([]byte, error) {
+	start, end := wanted(int(l.ref.Bytes))
+	if start >= end {
+		return []byte{}, nil
+	}
 	if recent := l.recent.Load(); recent != nil {
 		if data := recent.Value(); data != nil {
-			return *data, nil
+			return (*data)[start:end], nil
 		}
 	}
+	chunks := base.ChunksOf(start, end)
 	if statement, ok := ctx.(*sql.Context); ok {
 		if meter, ok := statement.Session.(Meter); ok {
-			if err := meter.Pass(ctx, l.ref.Bytes); err != nil {
+			if err := meter.Pass(ctx, chunks.Bytes(l.ref)); err != nil {
 				return nil, Failed(ctx, err)
 			}
 		}
 	}
-	data, err := l.fetch(ctx)
-	if err == nil {
+	data, err := l.fetchChunks(ctx, wanted, chunks)
+	if err != nil {
+		return nil, err
+	} else if chunks == l.ref.AllChunks() {
 		l.recent.Store(new(weak.Make(&data)))
 	}
-	return data, err
+	return data[start-chunks.First*base.ChunkBytes:][:end-start], nil
+}
+
+func (l *large) fetchChunks(ctx context.Context, wanted Extent, chunks base.Chunks) ([]byte, error) {
+	if l.ahead != nil {
+		l.ahead.startFollowing(ctx, wanted)
+		if started := l.ahead.find(chunks); started != nil {
+			return started.wait(ctx)
+		}
+	}
+	return l.fetch(ctx, chunks)
 }
 
 func (l *large) MaxByteLength() int64                            { return l.ref.Bytes }
@@ -114,6 +140,20 @@ var _ sql.BytesWrapper = largeBytes{}
 func (largeBytes) IsExactLength() bool                          { return true }
 func (v largeBytes) Unwrap(ctx context.Context) ([]byte, error) { return v.read(ctx) }
 func (v largeBytes) UnwrapAny(ctx context.Context) (any, error) { return v.Unwrap(ctx) }
+
+// Sliceable is a large binary value, of which a part can be had without the rest.
+type Sliceable interface {
+	Slice(context.Context, Extent) ([]byte, error)
+}
+
+// Slice implements Sliceable. A small part is copied, or it would pin its chunks.
+func (v largeBytes) Slice(ctx context.Context, wanted Extent) ([]byte, error) {
+	part, err := v.readExtent(ctx, wanted)
+	if len(part) < base.ChunkBytes {
+		part = slices.Clone(part)
+	}
+	return part, err
+}
 
 type largeString struct{ *large }
 

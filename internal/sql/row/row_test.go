@@ -26,8 +26,8 @@ func (m *memoryBlobs) Upload(_ context.Context, data []byte) (base.BlobRef, erro
 	return blob.Describe(base.ObjectID{Number: uint64(len(m.data) - 1)}, data), nil
 }
 
-func (m *memoryBlobs) BlobReader(ref base.BlobRef) func(context.Context) ([]byte, error) {
-	return func(context.Context) ([]byte, error) { return m.data[ref.ID.Number], nil }
+func (m *memoryBlobs) BlobReader(ref base.BlobRef) base.ChunkReader {
+	return func(_ context.Context, c base.Chunks) ([]byte, error) { return c.Of(m.data[ref.ID.Number]), nil }
 }
 
 var samples = []struct {

@@ -29,8 +29,8 @@ type View interface {
 type BlobSource func(context.Context, base.BlobRef) ([]byte, error)
 
 // BlobReader implements row.Blobs.
-func (read BlobSource) BlobReader(ref base.BlobRef) func(context.Context) ([]byte, error) {
-	return func(ctx context.Context) ([]byte, error) { return read(ctx, ref) }
+func (read BlobSource) BlobReader(ref base.BlobRef) base.ChunkReader {
+	return base.CutFromWhole(func(ctx context.Context) ([]byte, error) { return read(ctx, ref) })
 }
 
 // Report is what Verify found.

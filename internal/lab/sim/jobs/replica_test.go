@@ -20,13 +20,16 @@ func (m *machine) watchOnReplica() (stop func()) {
 	if err != nil {
 		panic(err)
 	}
+	readBlob := func(ctx context.Context, ref base.BlobRef) ([]byte, error) {
+		return standby.Replica().ReadChunks(ctx, ref, ref.AllChunks())
+	}
 	read := func() {
 		s, err := standby.Replica().Snapshot(m.ctx)
 		if err != nil {
 			return
 		}
 		defer s.Close()
-		if switched, err := verify(m.ctx, s, standby.Replica().ReadBlob); err == nil && switched {
+		if switched, err := verify(m.ctx, s, readBlob); err == nil && switched {
 			w.count("switches seen on a replica", 1)
 		} else if !errors.As(err, new(*base.Elsewhere)) {
 			w.judge("a replica", err)
