@@ -60,6 +60,28 @@ func Names(lineage layout.Lineage, ref base.BlobRef) []string {
 // durable. After an error, any of the chunks may exist or may yet appear; the
 // same call can be made again. It keeps no hold on data.
 func (s *Store) Write(ctx context.Context, ref base.BlobRef, data []byte) error {
+	return eachEncoded(ctx, ref, data, func(ctx context.Context, i int, chunk []byte) error {
+		return s.client.Create(ctx, s.lineage.Chunk(ref.ID, i), chunk, nil)
+	})
+}
+
+// Upload is Write for a value that is likely to be read back. It leaves each chunk in the disk cache, once the store has it.
+func (s *Store) Upload(ctx context.Context, ref base.BlobRef, data []byte) error {
+	return eachEncoded(ctx, ref, data, func(ctx context.Context, i int, chunk []byte) error {
+		err := s.client.Create(ctx, s.lineage.Chunk(ref.ID, i), chunk, nil)
+		if err == nil {
+			s.cache.Put(s.keyOf(ref, i), cache.Bulk, chunk, nil)
+		}
+		return err
+	})
+}
+
+func (s *Store) keyOf(ref base.BlobRef, i int) cache.Key {
+	return cache.Key{DB: s.lineage.Owner(ref.ID), Object: ref.ID, Offset: uint32(i)}
+}
+
+// eachEncoded is eachChunk for a blob that is to be stored.
+func eachEncoded(ctx context.Context, ref base.BlobRef, data []byte, store func(ctx context.Context, i int, chunk []byte) error) error {
 	if int64(len(data)) != ref.Bytes {
 		return fmt.Errorf("blob %v has %d bytes, but its ref says %d", ref.ID, len(data), ref.Bytes)
 	}
@@ -68,7 +90,7 @@ func (s *Store) Write(ctx context.Context, ref base.BlobRef, data []byte) error 
 		if sum != ref.Sums[i] { // it could never be read
 			return fmt.Errorf("chunk %d of blob %v has changed since it was described", i, ref.ID)
 		}
-		return s.client.Create(ctx, s.lineage.Chunk(ref.ID, i), chunk, nil)
+		return store(ctx, i, chunk)
 	})
 }
 
@@ -104,8 +126,7 @@ func (s *Store) readChunk(ctx context.Context, ref base.BlobRef, i int) ([]byte,
 			return err
 		})
 	}
-	key := cache.Key{DB: s.lineage.Owner(ref.ID), Object: ref.ID, Offset: uint32(i)}
-	return s.cache.Get(ctx, key, cache.Bulk, cache.Source{Fetch: fetch, Decode: decode})
+	return s.cache.Get(ctx, s.keyOf(ref, i), cache.Bulk, cache.Source{Fetch: fetch, Decode: decode})
 }
 
 // eachChunk calls do for each of chunks, several at a time, until one call fails.

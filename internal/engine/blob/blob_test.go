@@ -179,6 +179,20 @@ func TestBranchSharesItsSourcesCachedChunks(t *testing.T) {
 	})
 }
 
+func TestAnUploadIsReadBackWithNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, data := newFixture(t, simstore.Faults{}, t.TempDir()), image(2*base.ChunkBytes+1)
+		ref := Describe(someID, data)
+		if err := f.Upload(t.Context(), ref, data); err != nil {
+			t.Fatal(err)
+		}
+		expect(t, f.Store, ref, data)
+		if stats, memory := f.sim.Stats(), f.cache.Stats().MemoryBytes; stats.Puts != 3 || stats.Gets != 0 || memory != 0 {
+			t.Errorf("%d PUTs and %d GETs for 3 chunks, which hold %d bytes of memory", stats.Puts, stats.Gets, memory)
+		}
+	})
+}
+
 func TestChunkFormatIsStable(t *testing.T) {
 	chunk, _ := encodeChunk([]byte("varve"))
 	if got, want := hex.EncodeToString(chunk), "56424c42017661727665029bafd90c70a9b2"; got != want {

@@ -174,7 +174,7 @@ func (d *disk) put(key Key, class Class, stored []byte, replaces bool) {
 	}
 	// Copy without the lock, but only what is likely to be kept.
 	d.mu.Lock()
-	admitted := d.admitLocked(key, bytes, replaces)
+	admitted := d.admitLocked(key, class, bytes, replaces)
 	d.mu.Unlock()
 	if !admitted {
 		return
@@ -182,7 +182,7 @@ func (d *disk) put(key Key, class Class, stored []byte, replaces bool) {
 	r := newRecord(key, stored)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.admitLocked(key, bytes, replaces) {
+	if d.admitLocked(key, class, bytes, replaces) {
 		uses := 0
 		if s, p := d.locateLocked(key.hash()); s != nil {
 			uses = p.uses()
@@ -194,11 +194,15 @@ func (d *disk) put(key Key, class Class, stored []byte, replaces bool) {
 	}
 }
 
-func (d *disk) admitLocked(key Key, bytes int, replaces bool) bool {
+func (d *disk) admitLocked(key Key, class Class, bytes int, replaces bool) bool {
 	if s, _ := d.locateLocked(key.hash()); s != nil && !replaces || d.closed {
 		return false
 	}
-	if d.stats.BufferBytes+d.recordCharge(bytes) > d.bufferBytes {
+	room := d.bufferBytes
+	if class == Bulk { // images that come faster than the disk writes must leave room for pages
+		room -= room / 4
+	}
+	if d.stats.BufferBytes+d.recordCharge(bytes) > room {
 		d.stats.DroppedPuts++
 		return false
 	}

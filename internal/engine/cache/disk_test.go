@@ -58,11 +58,31 @@ func TestDiskHitIsNoStallAndFailedDecodeIsAMiss(t *testing.T) {
 	})
 }
 
+func TestImagesLeaveRoomForPagesInTheBuffersOfADiskThatIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, v := onDisk(t, t.TempDir())
+		v.set(faults{writeErr: errSlowDisk})
+		for n := range 2 * diskPages {
+			c.Put(keyOf(n+1), Bulk, make([]byte, pageBytes), nil)
+		}
+		c.Put(keyOf(0), Point, make([]byte, pageBytes), nil)
+		if !c.Contains(keyOf(0)) {
+			t.Errorf("the page was dropped: %+v", c.Stats().Disk)
+		}
+	})
+}
+
 func TestHotPagesOnDiskSurvive(t *testing.T) {
 	const hot = diskPages * 6 / 10
 	for name, flood := range map[string]func(c client){
 		"a scan":      func(c client) { c.read(diskPages, 5*diskPages, Scan) },
 		"a bulk load": func(c client) { c.read(diskPages, 5*diskPages, Point) },
+		"uploads": func(c client) {
+			for n := range 200 {
+				c.Put(keyOf(diskPages+n), Bulk, make([]byte, 200_000), nil)
+				synctest.Wait()
+			}
+		},
 		"images": func(c client) {
 			for n := range 200 {
 				c.get(keyOf(diskPages+n/2), Bulk, 200_000)

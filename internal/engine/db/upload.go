@@ -40,7 +40,7 @@ func (d *DB) Upload(ctx context.Context, data []byte) (*Upload, error) {
 	d.uploads[u.Ref.ID] = u
 	d.mu.Unlock()
 	go func() {
-		if u.err = d.log.Blobs.Write(ctx, u.Ref, data); u.err != nil && d.Err() != nil {
+		if u.err = d.log.Blobs.Upload(ctx, u.Ref, data); u.err != nil && d.Err() != nil {
 			u.err = d.Err()
 		}
 		u.data.Store(nil)
