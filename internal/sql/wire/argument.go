@@ -49,7 +49,7 @@ func (st *preparedStatement) arguments(message []byte, ahead longData, encoding 
 		case isLong:
 			args[i] = stringArgument(st.types[i], long, encoding)
 		default:
-			args[i] = d.value(st.types[i], encoding)
+			args[i] = d.value(st.types[i], encoding, len(message))
 		}
 	}
 	if d.failed {
@@ -76,7 +76,7 @@ func (d *decoder) types(room []querypb.Type, count int) []querypb.Type {
 	return types
 }
 
-func (d *decoder) value(sent querypb.Type, encoding variable.Encoding) sqltypes.Value {
+func (d *decoder) value(sent querypb.Type, encoding variable.Encoding, messageBytes int) sqltypes.Value {
 	if width := integerBytes(sent); width > 0 && sqltypes.IsUnsigned(sent) && sent != sqltypes.Year {
 		return sqltypes.NewUint64(d.number(width))
 	} else if width > 0 {
@@ -95,8 +95,13 @@ func (d *decoder) value(sent querypb.Type, encoding variable.Encoding) sqltypes.
 	case sqltypes.Time:
 		return sqltypes.MakeTrusted(sent, d.time())
 	}
-	// It is copied, or else whatever keeps the value would keep the whole message.
-	return stringArgument(sent, bytes.Clone(d.take(d.length())), encoding)
+	// Whatever keeps the value would keep the whole message, so it is copied unless it is nearly all of that.
+	// A message of over inputBytes has memory of its own, which is never used again.
+	raw := d.take(d.length())
+	if len(raw) <= inputBytes || len(raw) < messageBytes-messageBytes/16 {
+		raw = bytes.Clone(raw)
+	}
+	return stringArgument(sent, slices.Clip(raw), encoding)
 }
 
 // date reads as many of these as its length says:

@@ -40,7 +40,7 @@ func FuzzArguments(f *testing.F) {
 				t.Fatalf("%v: %v", arg, err)
 			}
 			d := decoder{rest: encoded}
-			back := d.value(arg.Type(), variable.UTF8)
+			back := d.value(arg.Type(), variable.UTF8, len(d.rest))
 			if !arg.IsNull() && (d.failed || len(d.rest) > 0) || (arg.IsIntegral() || arg.IsFloat()) && back.ToString() != arg.ToString() {
 				t.Fatalf("%v came back as %v, from %q", arg, back, encoded)
 			}
@@ -57,5 +57,20 @@ func TestARowIsEncodedWithoutAllocating(t *testing.T) {
 		appendBinaryRow(out, row)
 	}); allocations > 0 {
 		t.Errorf("%v allocations", allocations)
+	}
+}
+
+func TestOnlyAnArgumentThatIsNearlyAllOfALargeMessageSharesItsMemory(t *testing.T) {
+	for _, c := range []struct {
+		value, message int
+		shared         bool
+	}{{60_000, 60_100, true}, {60_000, 120_000, false}, {inputBytes - 20, inputBytes, false}} {
+		message := make([]byte, c.message)
+		copy(message, []byte{0xfc, byte(c.value), byte(c.value >> 8)})
+		d := decoder{rest: message}
+		got := d.value(sqltypes.Blob, variable.UTF8, len(message)).Raw()
+		if shared := &got[0] == &message[3]; len(got) != c.value || shared != c.shared {
+			t.Errorf("%+v: got %d bytes, shared: %v", c, len(got), shared)
+		}
 	}
 }
