@@ -112,7 +112,7 @@ func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
 	if p.cluster == nil {
 		return session.Cluster{}
 	}
-	limits := forward.Limits{Sessions: p.cfg.MaxConnections, RequestBytes: shares.packets}
+	limits := forward.Limits{Sessions: p.cfg.MaxConnections, RequestBytes: shares.packets, SpareBytes: spareForPackets(p.cfg.MemoryBytes)}
 	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster, Limits: limits, Standbys: p.cluster.Standbys, Suspension: p.suspensions}
 }
 

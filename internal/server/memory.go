@@ -43,6 +43,22 @@ func divideMemory(cfg Config) (memoryShares, error) {
 	return shares, nil
 }
 
+// spareForPackets returns what each of a node's two budgets for packets may borrow. An image holds its packet
+// for two trips to the store, so that budget is what bounds the rate of uploads. See journal/large-values.md.
+func spareForPackets(memoryBytes int64) func() int64 {
+	return func() int64 {
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+		metrics.Read(samples)
+		return packetLoan(memoryBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()))
+	}
+}
+
+// packetLoan never lends the last fifth of memory, nor the last gigabyte, since others may be about to fill their shares.
+func packetLoan(memoryBytes, liveBytes int64) int64 {
+	const budgets, copies = 2, 4 // of a packet that holds a statement as text
+	return max(memoryBytes-max(memoryBytes/5, 1<<30)-liveBytes, 0) / (budgets * copies)
+}
+
 // DefaultSpillBytes bounds the temporary files of a node's statements.
 const DefaultSpillBytes = 64 << 30
 

@@ -47,11 +47,13 @@ type Limits struct {
 	Sessions int
 	// RequestBytes bounds the large requests that are being read or run: see quota.Packets.
 	RequestBytes int64
+	// SpareBytes, if it is not nil, says how much more they may take at the moment.
+	SpareBytes func() int64
 }
 
 // Serve gives each link from another node a session.
 func Serve(peers *rpc.Network, limits Limits, start func(*Inbound) Session) *Server {
-	s := &Server{peers: peers, start: start, limits: limits, places: quota.NewPlaces(limits.Sessions), budget: quota.NewPackets(limits.RequestBytes)}
+	s := &Server{peers: peers, start: start, limits: limits, places: quota.NewPlaces(limits.Sessions), budget: quota.NewPackets(limits.RequestBytes).Borrowing(limits.SpareBytes)}
 	s.statements = newDecoded[*parse.Statement]()
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.overdue, s.giveUp = context.WithCancel(context.Background())

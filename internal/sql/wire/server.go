@@ -43,7 +43,9 @@ type Config struct {
 	RequireTLS bool
 	// PacketBytes bounds the large packets that are being read or acted on, over
 	// all connections. A few more packets may be on top of it: see quota.Packets.
-	PacketBytes    int64
+	PacketBytes int64
+	// SpareBytes, if it is not nil, says how much more they may take at the moment.
+	SpareBytes     func() int64
 	MaxConnections int
 	// Logins slows the guessing of passwords. If it is nil, the server makes its own.
 	Logins *account.Throttle
@@ -79,7 +81,7 @@ func Start(listener net.Listener, cfg Config) (*Server, error) {
 	if cfg.Logins == nil {
 		cfg.Logins = account.NewThrottle(cfg.Logger)
 	}
-	s := &Server{cfg: cfg, listener: listener, budget: quota.NewPackets(cfg.PacketBytes), places: quota.NewPlaces(cfg.MaxConnections)}
+	s := &Server{cfg: cfg, listener: listener, budget: quota.NewPackets(cfg.PacketBytes).Borrowing(cfg.SpareBytes), places: quota.NewPlaces(cfg.MaxConnections)}
 	setting.Report("max_connections", int64(cfg.MaxConnections))
 	setting.Report("slow_query_log", true)
 	setting.Report("require_secure_transport", cfg.RequireTLS)

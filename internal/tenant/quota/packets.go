@@ -35,8 +35,10 @@ var ErrNoPacketMemory = errors.New("the server had no memory for this packet for
 //     requests from other nodes, which it never forwards.
 type Packets struct {
 	bytes int64
+	spare func() int64 // nil if there is never any
 
 	mu        sync.Mutex
+	borrowed  int64 // what spare last returned
 	used      map[share]int64
 	overdraft *Reservation
 	reserves  [holdings]*Reservation
@@ -45,6 +47,13 @@ type Packets struct {
 
 // NewPackets returns a budget of so many bytes.
 func NewPackets(bytes int64) *Packets { return &Packets{bytes: bytes, used: map[share]int64{}} }
+
+// Borrowing returns p, whose budget is from now on larger by whatever spare returns at the time.
+// When that falls, messages keep what they have, and others wait. It must be called before p is used.
+func (p *Packets) Borrowing(spare func() int64) *Packets {
+	p.spare = spare
+	return p
+}
 
 // Holding is what a session has that others may be waiting for.
 type Holding int
@@ -79,7 +88,7 @@ func (s Sender) shares() [3]share {
 	return [3]share{database, {eighths: 7, account: s.Account}, {eighths: 8}}
 }
 
-func (p *Packets) limitOf(s share) int64 { return p.bytes / 8 * s.eighths }
+func (p *Packets) limitOf(s share) int64 { return (p.bytes + p.borrowed) / 8 * s.eighths }
 
 // Reservation is the memory of one connection's current message. It is for one goroutine.
 type Reservation struct {
@@ -173,6 +182,9 @@ func (p *Packets) chargeLocked(r *Reservation, bytes int64) {
 
 // grantLocked lets through every waiter that can go on.
 func (p *Packets) grantLocked() {
+	if p.spare != nil && len(p.waiting) > 0 {
+		p.borrowed = p.spare()
+	}
 	queued := map[share]bool{} // those for which an earlier message is still waiting
 	p.waiting = slices.DeleteFunc(p.waiting, func(w *waiter) bool {
 		if p.overdraft != w.Reservation && !p.takeRoomLocked(w, queued) && !p.takeReserveLocked(w) {
@@ -186,7 +198,7 @@ func (p *Packets) grantLocked() {
 
 func (p *Packets) takeRoomLocked(w *waiter, queued map[share]bool) bool {
 	shares := w.sender.shares()
-	charge := min(w.more, p.limitOf(shares[0])-w.charged)
+	charge := min(w.more, max(p.limitOf(shares[0])-w.charged, 0))
 	// A message that has begun does not queue, since those in the queue are waiting for it to end.
 	full := slices.IndexFunc(shares[:], func(s share) bool { return p.used[s]+charge > p.limitOf(s) || queued[s] && !w.Held() })
 	switch {

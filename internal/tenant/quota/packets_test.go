@@ -59,6 +59,26 @@ func TestOneTenantsPacketsDoNotHoldUpAnothers(t *testing.T) {
 	}
 }
 
+func TestPacketsBorrowMemoryOnlyWhileItIsSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spare := int64(80 * mebibyte)
+		p := NewPackets(80 * mebibyte).Borrowing(func() int64 { return spare })
+		first, second := send(t, p, fern, 100).expect(t, true), send(t, p, fern, 10).expect(t, true)
+		spare = 0
+		third := send(t, p, fern, 1).expect(t, false)
+		if err := first.Grow(t.Context(), fern, 16*mebibyte); err != nil || first.charged != 100*mebibyte {
+			t.Errorf("a message that had begun is charged %d bytes: %v", first.charged, err)
+		}
+		second.Release()
+		third.expect(t, false)
+		first.Release()
+		third.expect(t, true).Release()
+		if len(p.used) > 0 || p.overdraft != nil {
+			t.Errorf("left %v", p.used)
+		}
+	})
+}
+
 func TestAnAccountHasOneShareWhateverItsDatabases(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPackets(80 * mebibyte)
