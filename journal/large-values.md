@@ -35,3 +35,47 @@ We then ran some sixty expressions on a stored value and on the same value in a 
 plan now fetches the arguments of every function but `LENGTH` and `ISNULL`.
 
 Fetched bytes are held weakly. An expression that asks twice fetches once, and rows that wait in a sort do not pin their images.
+
+## Later: parts of a value, and reading ahead
+
+These are single runs through PyMySQL on a loaded machine, with a new node and a store of 50-200 ms.
+
+| cold | before | now |
+|---|---|---|
+| `LEFT(image, 4)` of 200 MiB | 1.08 s, 100 GETs, 200 MiB | 0.16 s, one GET, 2 MiB |
+| `MD5(image)` of 100 rows of 2 MB | 15.6 s, 100 GETs | 0.94 s, 100 GETs |
+| `image` of 100 rows of 100 KB | 12.3 s, 100 GETs | 0.72 s, 100 GETs |
+
+The first row is the gain of reading parts, and the others of reading ahead. A chunk is the least that can be fetched, since the ref has no finer checksum.
+
+| how to read ahead | |
+|---|---|
+| The planner works out which values will be read. | It would have to know that `LENGTH`, `IS NULL` and the other branch of an `IF` read none. Not built. |
+| The scan fetches the values of its next rows. | It knows nothing of the filter, sort or `LIMIT` above it. Not built. |
+| **Rows are batched just below the expression, and reading one value starts the same part of the next ones.** | Chosen. It is a kernel's read-ahead, and reuses the batches of joins. |
+
+Nothing is batched until a row has waited for the store. The window doubles with each trip, up to 128 values or a twentieth of working memory, and halves for each value that is passed over.
+None of the 13 queries in `TestAScanReadsColdLargeValuesAhead` wasted a request. A fetch that fails counts only if its value is then asked for, or a corrupt image beyond a `LIMIT` would fail the query.
+Statements that write are left out, because we had not shown that a trigger cannot change a row that waits in a batch. So `INSERT ... SELECT` still copies eight cold images a second.
+
+## Later: uploads
+
+**An upload is cached** on disk, in the queue that downloads use, and so takes no more from the rows than they can. It could still have filled the disk's write buffers, so chunks may have only three quarters of those.
+What the disk cannot take is dropped: after a burst of 100 images of 2 MB, 23 had to be fetched.
+
+**A commit with a 2 MB image takes 238 ms at the median, and the target of 200 is missed.** That is 55 commits on a loaded machine. It was 283 before [the log raced](raced-commits.md).
+Two trips are in a row: the chunk's PUT, which is 125 ms and 22 for its bytes, and then the log's. Simulated, that floor is 227 ms, or 242 on a busy log.
+
+| to go below it | median | |
+|---|---|---|
+| Send chunks while the message arrives | the same | Such an image is one chunk, and arrives in 2 ms at 10 Gbit/s. It would help a large value from a slow client, but would write to the store before the statement's privileges were checked. Not built. |
+| Smaller chunks | worse | Two halves save 11 ms of transfer, and the slower of two PUTs costs 31. |
+| [Three PUTs of the chunk at once](patches/raced-images.patch) | 227 ms, of 85 commits | It lost: about 11 ms, which is within the noise, for three times the bytes. |
+| Write the record beside the chunk | 148 ms, simulated | A successor would have to prove a chunk absent by sealing its name, and then drop that record and all after it. So every later commit would wait for the image. Not built. |
+
+We had expected 184 ms of racing. But copies of one create share a name, so the one that succeeds is the first to *land*, and not the first to be answered. On virtual time that took 109 ms, where the quickest of three takes 84.
+Taking a 412 for success would recover the rest, but would acknowledge a commit on the store's word that it has bytes which nobody has read back. Copies under different names would need a new format of ref.
+
+**Memory bounded the rate.** An autocommit `INSERT` holds its packet through both trips, and a database's packets had 2.25% of `--memory`. At 8 GiB that is 180 MB for 0.28 s, or 640 MB/s.
+A larger fixed share would endanger a node whose caches are full, so packets borrow an eighth of what the live heap leaves free, short of a margin. An argument that is nearly all of its message is no longer copied out of it.
+That leaves one copy on the way to the store, into the chunk's envelope, and one for the cache.
