@@ -17,11 +17,50 @@ Each statement below is touched by one change. Figures are ms of CPU for 500,000
 | `DATE_FORMAT` uses no map, and seldom its replacer; keys take ASCII weights from a table. Not timed apart. | 575, 437 | 368, 355 |
 | Digits become an integer without a decimal: `LOAD DATA`. That was 16% of its profile, but the gain is within the noise. | 4,100, 3,893, 4,945 | 3,813, 5,069, 3,754 |
 
+## The table
+
+Milliseconds of CPU for 500,000 rows, on the same loaded machine. All three servers gave the same answers. Ratios are to MariaDB, in this run and in an earlier one with other data.
+A small write's figure includes a quarter of a second of idling, and Varve's requests to the store.
+
+| statement | Varve | MariaDB | MySQL 8.4 | ratios | ratio at 1,000 rows |
+|---|---|---|---|---|---|
+| LOAD DATA | 4,578 | 1,435 | 2,100 | 3.2, 2.8 | 1.7 |
+| INSERT SELECT JSON_OBJECT, a tenth | 698 | 229 | 332 | 3.0, 2.7 | 3.4 |
+| COUNT(*) | 44 | 32 | 30 | 1.4, 1.4 | 1.2 |
+| SUM with filter | 89 | 95 | 105 | 0.9, 1.8 | 1.4 |
+| LIKE %x% | 279 | 163 | 174 | 1.7, 1.1 | 1.2 |
+| REGEXP | 226 | 104 | 276 | 2.2, 2.1 | 2.0 |
+| GROUP BY 100 groups | 106 | 74 | 105 | 1.4, 1.4 | 1.9 |
+| GROUP BY many groups | 279 | 166 | 293 | 1.7, 1.1 | 1.4 |
+| GROUP BY DATE_FORMAT | 600 | 243 | 217 | 2.5, 1.7 | 1.4 |
+| COUNT DISTINCT text | 482 | 539 | 1,006 | 0.9, 1.2 | 1.7 |
+| ORDER BY int LIMIT | 122 | 101 | 114 | 1.2, 1.6 | 2.1 |
+| ORDER BY text LIMIT | 325 | 243 | 165 | 1.3, 1.3 | 1.7 |
+| deep OFFSET | 166 | 67 | 88 | 2.5, 2.5 | 2.7 |
+| join on key | 603 | 710 | 1,329 | 0.8, 0.6 | 0.8 |
+| window, a tenth | 49 | 47 | 47 | 1.0, 1.3 | 1.1 |
+| JSON_EXTRACT filter | 55 | 31 | 32 | 1.8, 1.7 | 2.0 |
+| JSON_CONTAINS | 59 | 36 | 56 | 1.6, 1.4 | 2.2 |
+| stored function, a tenth | 84 | 75 | 116 | 1.1, 1.1 | 1.2 |
+| procedure's loop, a tenth | 47 | 68 | 96 | 0.7, 0.4 | 1.3 |
+| a temporary table, a tenth | 137 | 58 | 168 | 2.4 | 5.1 |
+| UPDATE JSON_SET, a tenth | 815 | 718 | 992 | 1.1, 0.8 | 5.7 |
+| UPDATE a quarter | 1,243 | 258 | 721 | 4.8, 5.2 | 5.5 |
+| dump | 819 | 245 | 246 | 3.3, 2.8 | 3.1 |
+| reload | 3,527 | 2,026 | 3,464 | 1.7, 1.9 | 6.6 |
+| CREATE INDEX | 1,598 | 282 | 1,170 | 5.7, 2.2 | 3.6 |
+| UPDATE a quarter, indexed | 1,649 | 974 | 2,938 | 1.7, 3.9 | 4.1 |
+| DELETE a quarter | 1,366 | 357 | 1,662 | 3.8, 2.0 | 10.1 |
+| CREATE FULLTEXT INDEX, a tenth | 1,612 | 592 | 1,520 | 2.7, 4.0 | 1.4 |
+| a FULLTEXT word | 0.4 | 2.2 | 2.4 | 0.2, 0.3 | 1.1 |
+| CREATE INDEX of tags (not MariaDB) | 574 |  | 232 |  |  |
+| a tag (MariaDB scans) | 1.4 | 50 | 2.0 | 0.0 | 0.6 |
+
 ## Documents
 
 | option | verdict |
 |---|---|
-| A binary stored form, as MySQL has | A second format for ever, since old rows stay. MariaDB stores text, and is the quicker of the two on these small documents. |
+| A binary stored form, as MySQL has | A second format for ever, since old rows stay. MariaDB stores text, and is no slower on these small documents. |
 | Only a quicker parser | Estimated at 1 µs for a document of four members, most of it allocation, against MariaDB's 0.3 for the whole row. |
 | **A scan yields the text, and a path is followed in it** | Chosen. The same reader parses whole documents, so there is still one. A path library would have needed its own treatment of exact numbers and typed scalars. |
 
@@ -32,7 +71,7 @@ A document with dates or decimals in it is always parsed whole, because their ty
 ## What is left
 
 - **A large `UPDATE` has no one cause.** The guess was the second read of each row, but that is only 12%. Stretching the scan's lock over each row, changed or not, is 15%; decoding rows whole 9%; the write set 8%; and commit and
-  checkpoint 17%. An increment by zero even fetches its row a third time. Locking 64 rows ahead, and handing the scanned row to the writer, might give a quarter. Both change what others wait for or what is validated, so neither was tried. They would not reach 1.5.
+  checkpoint 17%. Locking 64 rows ahead, and handing the scanned row to the writer, might give a quarter. Both change what others wait for or what is validated, so neither was tried. They would not reach 1.5.
 - **A `FULLTEXT` index on under 100,000 rows** is built by commits, and half of that is locking and sorting each entry. Choosing the sorting job by entries, not rows, should cure it. Not tried.
 - **Allocation is a third to a half of a scan** that yields text, as in a dump. With a large heap each new span is cold memory. Encoding results straight from the stored row would remove most.
 
