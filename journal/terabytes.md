@@ -134,3 +134,18 @@ The new node was up to 4.5 s behind in its first 30 s, and the old one 1 s. The 
 That earlier run held 4,950 a second, but its client's host stole up to 57%, so its p99 of 1.9 s says nothing.
 
 Its profile did show the sweep for orphans parsing 64 listings at once, for over a third of the 4.7 cores in use. It now lists four at a time, so five million packs should take about three minutes. We did not measure that change by itself.
+
+## The floor when some sales miss
+We simulated 100,000 sales on a store of 50-200 ms, with a log of 100 segments a second, no CPU time and no queue for rows. Each cell is the p99 in ms, without and with a lead of 138 ms.
+
+| GETs for each read | 1 | 2 | 3, the default | 5 |
+|---|---|---|---|---|
+| a twentieth miss a leaf | 267, 309 | 234, 272 | **212, 250** | 195, 229 |
+| a twentieth miss its parent too | 404, 443 | 343, 381 | **311, 347** | 278, 312 |
+| three tenths miss a leaf | 305, 333 | 278, 310 | **258, 290** | 233, 263 |
+
+So the 372 ms above is within 25 of its floor, and with two reads in a row no racing that we could afford reaches 260. The parents must fit the disk.
+Each further copy of 250 reads a second costs $260 a month. At 1,500 reads a second the default budget pays for under two copies, so a mix that misses so often cannot reach 260 either.
+
+With the parents cached, on 20 GB of generated rows, at 1,000 sales a second on a loaded machine, two nodes side by side had a p99 of 240 and 246 ms, for three GETs a miss.
+Neither kept a lead, judging by its reads' p99 of 160 ms. We did not run 20 TB again.
