@@ -46,11 +46,11 @@ func (b *binder) rowComparison(s *scope, ast *sqlparser.ComparisonExpr) expr.Exp
 	left := b.operand(s, ast.Left, &rows)
 	switch right, quantified := ast.Right.(parse.Quantified); {
 	case in && listedSubquery(ast.Right) != nil:
-		result = b.quantify(s, expr.Equal, left, listedSubquery(ast.Right), false)
+		result = b.quantify(s, expr.Equal, b.settled(left, &rows), listedSubquery(ast.Right), false)
 	case in:
 		result = b.inList(s, left, ast.Right.(sqlparser.ValTuple), &rows)
 	case quantified:
-		result = b.quantify(s, op, left, right.Subquery, right.All)
+		result = b.quantify(s, op, b.settled(left, &rows), right.Subquery, right.All)
 	default:
 		result = b.compare(op, left, b.operand(s, ast.Right, &rows))
 	}
@@ -106,6 +106,24 @@ func (b *binder) operand(s *scope, ast sqlparser.Expr, rows *[]*plan.Subquery) (
 		return rowOf(rel)
 	}
 	return operand{value: b.scalar(s, ast)}
+}
+
+// settled has each volatile value of an operand computed once, and not again for each row that it is compared with.
+func (b *binder) settled(o operand, rows *[]*plan.Subquery) operand {
+	var computed []plan.Assignment
+	var settle func(*operand)
+	settle = func(o *operand) {
+		if o.value != nil && expr.Volatile(o.value) {
+			o.value = b.define(&computed, "it", o.value)
+		}
+		for i := range o.fields {
+			settle(&o.fields[i])
+		}
+	}
+	if settle(&o); computed != nil {
+		*rows = append(*rows, &plan.Subquery{Kind: plan.Scalar, Plan: project(&plan.Values{Rows: [][]expr.Expr{nil}}, computed)})
+	}
+	return o
 }
 
 func rowOf(rel relation) (o operand) {
