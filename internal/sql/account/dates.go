@@ -18,8 +18,8 @@ import (
 // A grant that opens a database's history has a date, and opens nothing earlier: see journal/dated-grants.md.
 // No statement writes a date. After each one, dateGrants makes the dates match the grants.
 
-// datedPrivileges are those that open history.
-var datedPrivileges = []sql.PrivilegeType{sql.PrivilegeType_Select, sql.PrivilegeType_ReplicationSlave}
+// datedPrivileges are those that open history. EXECUTE does, as a view of the past calls the functions of the past.
+var datedPrivileges = []sql.PrivilegeType{sql.PrivilegeType_Select, sql.PrivilegeType_Execute, sql.PrivilegeType_ReplicationSlave}
 
 // Never is later than every time. It is since when an account has held what it does not hold.
 const Never = base.Timestamp(math.MaxInt64)
@@ -50,6 +50,11 @@ func (r *record) datedGrants() (keys []string) {
 		add(database.ToSlice(), database.Name(), "")
 		for _, table := range database.GetTables() {
 			add(table.ToSlice(), database.Name(), table.Name())
+		}
+		for _, routine := range database.GetRoutines() {
+			if routine.RoutineType() != "PROCEDURE" {
+				add(routine.ToSlice(), database.Name(), routine.RoutineName())
+			}
 		}
 	}
 	return keys
@@ -86,7 +91,7 @@ func Upgraded(accounts system.Accounts, now time.Time, spellingsOf Spellings) (c
 	return change, nil
 }
 
-// HeldSince returns the earliest time from which an account has held a dated privilege on a table, or on a whole
+// HeldSince returns the earliest time from which an account has held a dated privilege on a table or function, or on a whole
 // database if that is empty. Through a role, that is from when the role and its grant were both there.
 // It returns zero for an account that has SUPER, and Never for one that lacks the privilege.
 func HeldSince(accounts *Reader, user *mysql_db.User, privilege sql.PrivilegeType, database, table string) base.Timestamp {
@@ -96,7 +101,7 @@ func HeldSince(accounts *Reader, user *mysql_db.User, privilege sql.PrivilegeTyp
 			return 0
 		}
 		stored, keys := attributesOf(holder), []string{privilegeKey(privilege, "", ""), privilegeKey(privilege, database, "")}
-		if tableGrantOf(holder, stored, database, table).covers(table) {
+		if privilege == sql.PrivilegeType_Execute || tableGrantOf(holder, stored, database, table).covers(table) {
 			keys = append(keys, privilegeKey(privilege, database, table))
 		}
 		for _, key := range keys {
