@@ -170,7 +170,7 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 		return err
 	}
 	if row == nil {
-		r.noteRows(0, 0)
+		r.noteRows(0, env.FoundRows)
 		return procedure.NoData(env.Ctx, req.Locals)
 	}
 	for i, name := range into.Variables {
@@ -179,7 +179,7 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 			return err
 		}
 	}
-	r.noteRows(1, 1)
+	r.noteRows(1, max(1, env.FoundRows))
 	out.AddOK(types.NewOkResult(1))
 	return nil
 }
