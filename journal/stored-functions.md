@@ -84,3 +84,21 @@ garbage collection. And we guessed that the interpreter was why a sale as a `CAL
 
 One difference was left. In strict mode MySQL fails `SELECT 1 / 0 INTO x`, in procedures too, where Varve warns. To follow it would fail
 procedures that 0.2.0 has stored and runs.
+
+## An independent check
+
+About 430 lines of SQL on functions and [searches](search-indexes.md) were played to MySQL 8.4 and to three nodes. The best probe was a function that counts
+its own calls, put wherever an expression may stand. Three bugs came out, of which two were older than functions.
+
+| bug | cause | cure |
+|---|---|---|
+| `nextval() IN (SELECT ...)` took a number for each row of the subquery, and chose wrong rows. So did `ANY`, `ALL` and `@n := ...`. | The comparison runs inside the subquery. | A volatile left side becomes a subquery of one row, around the other. Rows were compared so already. `CASE`'s placeholder would have needed the optimiser to follow it into subqueries. |
+| Only `SUPER` could read a view with a function `AS OF` a time. | That needs `EXECUTE` as of then, and such grants had no [date](dated-grants.md). The tests ran as root. | Date them. To ask only for today's grant would show, through a definer, rows from before it. |
+| `FOUND_ROWS()` was 1 after `SELECT SQL_CALC_FOUND_ROWS ... INTO`. | `INTO` set the count by itself. | Use the plan's. |
+
+Some counts still differ. MySQL calls a function twice in `NULLIF` and for an alias in `HAVING`, and not at all in an unused column of a derived table or of `EXISTS`.
+Varve calls it once for each row. And where a function's handler catches a failed `INSERT`, MySQL keeps that statement's earlier rows, which Varve undoes.
+
+Then 13 clients ran for 30 s, through eight moves, a pause of 7 s and a `kill -9` of the owner, with a replica, while a `FULLTEXT` index was dropped and built.
+Of 10,115 calls of a writer in eleven forms, none was lost, applied twice, or applied after "safe to retry". Searches always agreed with scans, and
+301 races to insert a word only if a search missed it left one row each.
