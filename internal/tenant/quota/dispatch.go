@@ -28,6 +28,9 @@ const (
 	// On more, that has shown no gain. See journal/point-statements.md.
 	minRound      = 200 * time.Microsecond
 	fewProcessors = 2
+	// For openFor after a round begins, a statement that the queue would soon call runs at once, on the processor that has
+	// just read it. After that all queue, so that a processor falls idle again. See journal/many-cores.md.
+	openFor = saturatedAfter
 )
 
 // Dispatch shares the processors until ctx ends.
@@ -153,6 +156,7 @@ func (s *Shares) beginRound(length time.Duration) {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.openUntil = now + openFor
 	s.callNextLocked(now, now+length)
 	if s.queue.waiting > 0 {
 		s.wakeDispatcher()
@@ -169,7 +173,6 @@ func (s *Shares) wakeDispatcher() {
 func (s *Shares) callNextLocked(now, roundEnds time.Duration) {
 	w := s.queue.next(s.overload.shedding)
 	if w == nil {
-		s.spareUntil = max(s.spareUntil, roundEnds)
 		return
 	}
 	waited := max(now-w.arrived, 0)

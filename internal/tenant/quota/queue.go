@@ -27,6 +27,8 @@ const (
 const (
 	// credit is how far a tenant that has used less than its share may get ahead of the others.
 	credit = 20 * time.Millisecond
+	// walkInLead is how far ahead of the first in the queue a tenant may be, and still not have to queue.
+	walkInLead = credit / 2
 	// shortWeight is how much more time short statements get than long ones.
 	shortWeight = 3
 	// A statement is long once it has yielded longSlices times, and young until it has youngSlices times.
@@ -79,12 +81,31 @@ type queue struct {
 func (q *queue) add(w *ticket) {
 	t := w.tenant
 	if t.waiting == 0 {
-		// What it used while nobody else was waiting is no debt.
-		t.used = min(max(t.used, q.level-credit), q.level+credit)
+		q.bringLevel(t)
 		heap.Push(&q.tenants, t)
 	}
 	w.place = t.lanes[w.lane].PushBack(w)
 	q.count(w, 1)
+}
+
+// bringLevel is for a tenant that has nothing waiting. What it used while nobody else was waiting is no debt.
+func (q *queue) bringLevel(t *tenant) { t.used = min(max(t.used, q.level-credit), q.level+credit) }
+
+// walkIn gives a statement its turn without a place in the queue, unless some that are waiting should go first.
+func (q *queue) walkIn(t *tenant, l lane) bool {
+	if t.waiting == 0 {
+		q.bringLevel(t)
+	}
+	if l == newLong || q.waiting > 0 && (l == newShort || t.has(admitted) || q.isAhead(t)) {
+		return false
+	}
+	t.noteCalled(l)
+	return true
+}
+
+// isAhead reports whether a tenant's short statements have had more than their share, at the expense of some that are waiting.
+func (q *queue) isAhead(t *tenant) bool {
+	return t.used > q.tenants[0].used+walkInLead || t.shortLead > 0 && (t.has(yielded) || t.has(newLong))
 }
 
 func (q *queue) remove(w *ticket) {
@@ -117,13 +138,7 @@ func (q *queue) next(shedding bool) *ticket {
 	t := q.tenants[0]
 	q.level = max(q.level, t.used)
 	lane := t.nextLane()
-	t.passes++
-	if lane == newShort || !t.has(newShort) {
-		t.passes = 0
-	}
-	if lane.isNew() {
-		t.cost -= t.cost / costSamples
-	}
+	t.noteCalled(lane)
 	place := t.lanes[lane].Front()
 	if shedding && t.crowded() && lane.isNew() {
 		place = t.lanes[lane].Back()
@@ -134,6 +149,16 @@ func (q *queue) next(shedding bool) *ticket {
 }
 
 func (b *backlog) has(l lane) bool { return b.lanes[l].Len() > 0 }
+
+func (b *backlog) noteCalled(l lane) {
+	b.passes++
+	if l == newShort || !b.has(newShort) {
+		b.passes = 0
+	}
+	if l.isNew() {
+		b.cost -= b.cost / costSamples
+	}
+}
 
 func (b *backlog) nextLane() lane {
 	short, long := admitted, yielded

@@ -3,8 +3,8 @@
 // and the cache each see to their own sharing.
 //
 // Connections and memory have fixed limits. Statements have none until the processors are saturated.
-// Then each waits in a queue for a turn (turn.go), which it gets when a processor has nothing else to do
-// (dispatch.go). The queue is fair to tenants (queue.go), and refuses new transactions if it stays long (overload.go).
+// Then each needs a turn (turn.go). Unless it would be next anyway, it waits in a queue until a processor has
+// nothing else to do (dispatch.go). The queue is fair to tenants (queue.go), and refuses new transactions if it stays long (overload.go).
 //
 // Invariants:
 //   - Turns are not counted, so a statement that blocks in its turn, for any reason, holds up no other.
@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/spinlock"
 )
 
 // ErrFull means that a tenant has all the sessions that it may.
@@ -43,14 +45,14 @@ type Shares struct {
 	// due is when the dispatcher's next probe should have returned, or zero.
 	due atomic.Int64
 
-	mu       sync.Mutex
+	mu       spinlock.Mutex
 	tenants  map[string]*tenant
 	queue    queue
 	overload overload
 	stats    Stats
-	// spareUntil is the end of a round that found the queue empty. Statements that arrive before then may use it.
-	spareUntil time.Duration
-	slow       bool // a statement has waited for longer than saturatedAfter, since the dispatcher last looked
+	// openUntil is openFor after the last round began.
+	openUntil time.Duration
+	slow      bool // a statement has waited for longer than saturatedAfter, since the dispatcher last looked
 }
 
 type tenant struct {

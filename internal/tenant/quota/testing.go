@@ -30,5 +30,9 @@ func Overwhelm(ctx context.Context, s *Shares) {
 // Saturate stands in for Dispatch until relieve is called. A statement gets a turn only from callNext. It is only for the tests of other packages.
 func Saturate(s *Shares) (callNext, relieve func()) {
 	s.beginQueue()
-	return func() { s.beginRound(0) }, s.giveUpQueue
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.callNextLocked(s.now(), 0)
+	}, s.giveUpQueue
 }

@@ -31,6 +31,8 @@ type Statement interface{ Fingerprint() string }
 
 var shapeSeed = maphash.MakeSeed()
 
+func shapeOf(st Statement) uint64 { return maphash.String(shapeSeed, st.Fingerprint()) }
+
 // Standing says whether a statement may be refused.
 type Standing bool
 
@@ -75,7 +77,7 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 		s.backlogged = false
 		return nil
 	}
-	shape, now := maphash.String(shapeSeed, st.Fingerprint()), all.now()
+	shape, now := shapeOf(st), all.now()
 	all.mu.Lock()
 	lane := admitted
 	if standing == Refusable && s.tenant.longShapes[shape] {
@@ -85,7 +87,7 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 	}
 	s.shape, s.slices, s.foreseen, s.roundEnds = shape, 0, lane == newLong, 0
 	s.backlogged = s.tenant.waiting >= longBacklog && !all.wide.Load()
-	if lane != newLong && now < all.spareUntil {
+	if now < all.openUntil && all.queue.walkIn(s.tenant, lane) {
 		all.mu.Unlock()
 		s.beginSlice(now)
 		return nil
