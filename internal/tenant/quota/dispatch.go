@@ -110,7 +110,6 @@ func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
 			s.beginRound(roundAfter(s.awaitIdle(m), processors))
 			if now := s.now(); now-reviewed >= reviewEvery {
 				processors = m.Processors()
-				s.wide.Store(processors > fewProcessors)
 				s.review(now, m.Worked()-workedBefore, processors*int((now-reviewed)/refusalEvery))
 				reviewed = now
 			}

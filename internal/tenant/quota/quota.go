@@ -36,7 +36,6 @@ type Shares struct {
 	started time.Time
 	arrived chan struct{} // wakes the dispatcher
 	tickets sync.Pool
-	wide    atomic.Bool // there are more than fewProcessors
 
 	// These two are all that a statement touches while there are processors to spare. They seldom change.
 	saturated atomic.Bool // changes under mu

@@ -86,7 +86,7 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 		lane = newShort
 	}
 	s.shape, s.slices, s.foreseen, s.roundEnds = shape, 0, lane == newLong, 0
-	s.backlogged = s.tenant.waiting >= longBacklog && !all.wide.Load()
+	s.backlogged = s.tenant.waiting >= longBacklog
 	if now < all.openUntil && all.queue.walkIn(s.tenant, lane) {
 		all.mu.Unlock()
 		s.beginSlice(now)
@@ -99,7 +99,7 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 	return err
 }
 
-// Backlogged reports whether many of the tenant's statements were waiting for a few processors when the last one began. Its client then gains
+// Backlogged reports whether many of the tenant's statements were waiting when the last one began. Its client then gains
 // more from the node's efficiency than it loses by a short delay. It is for the goroutine that calls Begin.
 func (s *Seat) Backlogged() bool { return s.backlogged && s.shares.saturated.Load() }
 
