@@ -3,6 +3,25 @@
 A sale had cost about 190 µs on one saturated core, and about 400 on eight. The goal was 40,000 commits a second for one database on eight cores, which allows 200 µs.
 **The goal was missed.** The changes here gain a tenth or so, and no scheduler that we could build gained much more.
 
+## The result
+
+The builds before and after ran three times in turn, on an idle machine of 32 cores. All six cases ran at once, which makes every figure worse.
+The host withheld more time from the earlier build (17 to 60 core-seconds of about 700, against 5 to 27), so the gains may be a few points too high. MariaDB was not run.
+
+| case | commits a second, before | after | µs each, before | after |
+|---|---|---|---|---|
+| sale, 8 cores | 16,494, 17,210, 17,190 | 18,655, 19,438, 19,754 | 459, 444, 445 | 418, 404, 396 |
+| sale, 2 cores | 4,016, 4,354, 4,492 | 4,254, 4,860, 5,049 | 416, 374, 369 | 414, 363, 349 |
+| sale, 1 core | 2,617, 2,730, 2,644 | 2,787, 3,080, 3,162 | 372, 358, 370 | 352, 322, 314 |
+| forwarded, both nodes on 2 cores | 3,401, 3,273, 3,493 | 3,468, 3,852, 3,606 | 568, 582, 554 | 559, 504, 546 |
+| 2,500 sales a second, 2 cores | all | all | 531, 508, 514 | 543, 505, 492 |
+| the mix at 5,000 a second, 2 cores | 2,453, 2,733, 2,739 | 2,806, 2,846, 3,036 | 629, 599, 584 | 614, 587, 564 |
+
+At 2,500 a second the p99 went from 166, 171 and 159 ms to 180, 170 and 171. **The mix still does not fit two cores.** On a faster host it made about 4,800 a second there.
+
+`scripts/bench-overload` showed no gain, in two pairs on three cores of a busy machine. The ceilings were 11,918 → 11,884 and 11,842 → 11,364, and at twice that load 15,160 → 13,562 and 11,755 → 10,852.
+The p99 of a quiet tenant's reads was 22 to 33 ms before, and 22 to 45 after. The later build also had other features. We did not trace the difference.
+
 ## Most of the factor of two is the host
 
 The two figures were from different runs. In these six, nodes of 1, 2, 4 and 8 cores ran at the same moment, on a virtual machine of 32 that did nothing else.
@@ -70,6 +89,7 @@ In the last row, two and four cores had an outbox for each processor.
 | [Warm stacks](patches/warm-stacks.patch), again | 4% in place of 8% |
 | Open transactions skip the queue's mutex too, and are not charged | 6% in place of 8%. So fairness is free. |
 | 15 ms in place of 5; batches of 256 replies; rounds of 3 ms; rounds of 0.5 ms | Within the noise on eight cores, but for the last, which lost 4% |
+| Rounds of 1 to 3 ms on two cores, where short ones leave a tenth of the time idle | Rounds of 1 ms gained 7 to 19%. With 1 to 3 ms, a quiet tenant's reads had a p99 of 17 to 67 ms, against 8 to 29 before all these changes. |
 | No empty read while a reply is in the outbox | 1 to 3%, and it can miss a command that was sent ahead |
 | Prefetching a session as its command arrives; and 8 KB of its stack | None; and a loss of 15%, in one run on five cores |
 | The program's code in huge pages | 209 → 209 µs on one core, and 242 → 236 on four. The heap does get its huge pages. |
@@ -81,9 +101,9 @@ What is left to try is a lock table in shards, for up to 5% on eight cores.
 ## Measuring
 
 The host's speed changes by a third within seconds. So one process took turns between all the variants, 65 ms each, in random order, and each turn was divided by the mean of its cycle.
-That resolves about 3% in half a minute. The switch is in the first patch above. A turn is shorter than a commit, so some of its replies fall in the next, and that flatters the faster variants a little.
+That resolves about 3% in half a minute. The switch is in the first patch above. A turn is shorter than a commit, so some of its replies fall in the next, and that flatters the faster variants. With turns of 600 ms, the changes gained 10% on two cores and 11% on five.
 
 ## Wrong guesses
 
-- That spinning threads, futexes, the collector or stacks were the cost. Together they grow by about 2 µs.
+- That futexes, the collector or stacks were the cost. Waking threads, collecting and growing stacks together grow by about 1 µs.
 - That sessions are cold because there are so many. With 80 connections and a store that answers at once, one core took 217 µs, and with 1,000 it took 203.

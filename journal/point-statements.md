@@ -94,7 +94,7 @@ These are µs for a sale, each pair from one process that switched between the t
 The last was hidden in the cost of `read`. Once a reply has taken 40 ms, as every commit does, Linux stops treating the connection as interactive, and acknowledges the next command in a packet of its own.
 
 On two cores these three together gained 0 and 4%. On eight, with rounds of 0.32 ms and a host that withheld much of the time, commits a second went 10,477 → 8,084, 3,737 → 3,967 and 8,334 → 6,307.
-We guess that a session seldom returns to the same core. So **short rounds and gathered replies are only for one or two processors.** Eight were not measured again.
+We guess that a session seldom returns to the same core. So **short rounds are only for one or two processors.** Gathered replies [later proved to gain](many-cores.md) on eight too.
 
 Only a tenant with 16 statements waiting has its replies gathered. A quiet neighbour would gain nothing for its delay, and at part load batches had one reply, and cost 4 to 11% more.
 
