@@ -79,3 +79,13 @@ Taking a 412 for success would recover the rest, but would acknowledge a commit 
 **Memory bounded the rate.** An autocommit `INSERT` holds its packet through both trips, and a database's packets had 2.25% of `--memory`. At 8 GiB that is 180 MB for 0.28 s, or 640 MB/s.
 A larger fixed share would endanger a node whose caches are full, so packets borrow an eighth of what the live heap leaves free, short of a margin. An argument that is nearly all of its message is no longer copied out of it.
 That leaves one copy on the way to the store, into the chunk's envelope, and one for the cache.
+
+**The target of 1,250 MB/s is not shown.** We ran 200 connections of 2 MB inserts, with `--memory 8GiB`, for 2.5 s after 1.5 s of warm-up. Node, store and client shared four cores of a loaded machine, and the builds took turns.
+
+| | MB/s | the node's CPU, ns a byte | peak memory, GB |
+|---|---|---|---|
+| before | 533, 558, 577 | 2.3, 2.6, 1.3 | 2.0 to 2.4 |
+| borrowing, one copy fewer, and cached | 680, 669, **442** | 3.0, 3.3, 5.7 | 3.6 to 4.3 |
+
+The old build sits near the bound that its packets set. We take the new one to be bound by those four cores, and by first touching more memory in so short a run, but did not profile it.
+Caching adds a copy, a checksum and a write to disk. We did not time the three changes apart, nor on an idle machine, and that is the next thing to do.

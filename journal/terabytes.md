@@ -149,3 +149,9 @@ Each further copy of 250 reads a second costs $260 a month. At 1,500 reads a sec
 
 With the parents cached, on 20 GB of generated rows, at 1,000 sales a second on a loaded machine, two nodes side by side had a p99 of 240 and 246 ms, for three GETs a miss.
 Neither kept a lead, judging by its reads' p99 of 160 ms. We did not run 20 TB again.
+
+We built [ending the lead while one commit in fifty misses](patches/no-lead-while-missing.patch), and the second of those nodes had it. With no lead to end, that run showed nothing.
+It is left out: its gain of 38 ms is only simulated, and every reader of a busy row would wait instead.
+
+**The pipelined mix on a disk cache a quarter the size of its rows** had a p99 of **293 ms**, against the target of 260. That is one run of 15 s at 1,000 a second, on four loaded cores for node, store and client.
+It had 256 MB of generated photos, `--cache-size 64MB` and `--memory 256MiB`. It made 1.6 GETs a commit, which is $1,600 a month. Its log ran at 55 segments a second, so even its edits had a p99 of 193.
