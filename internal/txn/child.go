@@ -51,6 +51,9 @@ func (t *Txn) Unlock(span kv.Span) { t.scheduler.Unlock(span) }
 // OneShot returns the option of that name.
 func (t *Txn) OneShot() bool { return t.opts.OneShot }
 
+// Precious has others lose t's deadlocks from now on, since a restart would discard its children's work. None of those may be running.
+func (t *Txn) Precious() { t.scheduler.Precious() }
+
 // LockTimeout returns the option of that name.
 func (t *Txn) LockTimeout() time.Duration { return t.opts.LockTimeout }
 

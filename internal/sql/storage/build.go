@@ -56,7 +56,7 @@ const (
 	pauseLimit = 500 * time.Millisecond
 	// Only after this many attempts does the limit double with each, so that a build ends on any store.
 	briefPauses = 8
-	// lockLimit is how much longer the writers may be paused while the statement locks the guard.
+	// lockLimit is how much longer the writers may be paused while the statement locks the guard. It doubles likewise.
 	lockLimit = 200 * time.Millisecond
 )
 
@@ -338,10 +338,12 @@ func (b *build) trySwitch(ctx context.Context, tx *txn.Txn, j *job.Job, limit ti
 	if err != nil {
 		return false, err
 	}
-	if err := j.Drain(ctx); err != nil || !p.renew(lockLimit) {
+	toLock := lockLimit * (limit / pauseLimit)
+	if err := j.Drain(ctx); err != nil || !p.renew(toLock) {
 		return false, err
 	}
-	if err := b.from.lockGuard(ctx, tx); err != nil {
+	tx.Precious() // a replayed writer may wait for the guard while it holds the table's entry, which tx is about to write
+	if locked, err := b.from.tryLockGuard(ctx, tx, closed, toLock); !locked {
 		return false, err
 	}
 	return true, b.from.openGuardAtCommit(ctx, tx, closed)

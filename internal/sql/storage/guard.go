@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -78,6 +79,26 @@ func (l *layout) closeGuard(ctx context.Context, statement *txn.Txn) (kv.Value, 
 // lockGuard keeps writers who find the guard closed waiting until the statement has ended.
 func (l *layout) lockGuard(ctx context.Context, statement *txn.Txn) error {
 	return statement.Lock(ctx, kv.Point(l.guardKey), txn.Access{Mode: txn.Update, Explicit: true})
+}
+
+// tryLockGuard is lockGuard for a job that can catch up again. It keeps no lock, and reports
+// false, if that takes too long or if a writer has got past the guard since it was closed.
+func (l *layout) tryLockGuard(ctx context.Context, statement *txn.Txn, closed kv.Value, limit time.Duration) (bool, error) {
+	briefly, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if err := l.lockGuard(briefly, statement); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return false, nil // every writer has queued behind it
+	} else if err != nil {
+		return false, err
+	}
+	latest := statement.BeginChild()
+	defer latest.Abort()
+	now, err := latest.Peek(ctx, l.guardKey)
+	if err != nil || catalog.Stamp(now) != catalog.Stamp(closed) {
+		statement.Unlock(kv.Point(l.guardKey))
+		return false, err
+	}
+	return true, nil
 }
 
 // openGuardAtCommit lets the statement commit only if no writer has got past the guard since it was closed.

@@ -216,6 +216,9 @@ func (s *Scheduler) ReleaseLocks() {
 	s.explicit = nil
 }
 
+// Precious is lock.Owner.Precious.
+func (s *Scheduler) Precious() { s.locks.Precious() }
+
 // Unlock gives up the locks that overlap span.
 func (s *Scheduler) Unlock(span kv.Span) { s.locks.Drop(span) }
 

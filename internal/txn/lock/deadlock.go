@@ -61,10 +61,13 @@ func (t *Table) breakLocked(cycle []edge) {
 // victim chooses whose wait fails, and with what. It prefers a volunteer, or an owner who has
 // lost a lock, as its work is probably void already. Otherwise it is the youngest. A parent, which
 // may have been building an index for hours, loses only if the cycle has nothing but parents.
+// One that is Precious loses only to another.
 func victim(cycle []edge) (*waiter, error) {
 	var candidates, children []*waiter
+	anyCheap := slices.ContainsFunc(cycle, func(e edge) bool { return !e.from.owner.isPrecious() })
 	for i, e := range cycle {
 		switch w := e.from; {
+		case anyCheap && w.owner.isPrecious():
 		case throughParent(cycle, i):
 			children = append(children, w)
 		case w.owner.volunteers || w.regains && w.Grip == Revocable:
@@ -78,6 +81,8 @@ func victim(cycle []edge) (*waiter, error) {
 	}
 	return slices.MaxFunc(children, func(a, b *waiter) int { return cmp.Compare(a.owner.parent.born, b.owner.parent.born) }), ErrParentDeadlock
 }
+
+func (o *Owner) isPrecious() bool { return o.precious || o.parent != nil && o.parent.precious }
 
 func (t *Table) findCycleLocked(origin *waiter) []edge {
 	t.searches++

@@ -109,6 +109,7 @@ type Owner struct {
 
 	volunteers bool     // changes only while the owner is not waiting
 	urgency    *Urgency // likewise
+	precious   bool     // likewise
 	waited     time.Duration
 
 	// A read for update is followed by a write of the same key, which need not
@@ -263,6 +264,9 @@ func bytesOf(span kv.Span) int64 { return int64(400 + len(span.Start) + len(span
 
 // Volunteer says whether the owner should lose a deadlock whatever its age.
 func (o *Owner) Volunteer(yes bool) { o.volunteers = yes }
+
+// Precious says that the owner has done so much work that any other, even a parent, should lose a deadlock instead.
+func (o *Owner) Precious() { o.precious = true }
 
 // Stall lets waiters take the owner's Soft and Revocable locks, until Resume.
 // Calls may nest.
