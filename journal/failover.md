@@ -86,3 +86,30 @@ Before, a standby looked for a later manifest before it claimed. After a crash t
 One move of the nine that we measured next took 42 s to warm, and then paused commits for 1.3 s. Preparing makes two merges in quick
 succession, and the second can delete slots that the standby has listed and not yet read. It waited out such a 404 for 20 s, which a test on
 virtual time shows. The standby now gives slots 3 s, since the archive has them anyway.
+
+## The floor after a kill
+This is arithmetic on [the steps](../docs/architecture.md#a-takeover), with a store at 50 to 200 ms. We changed nothing.
+
+| step, in a row | s |
+|---|---|
+| Peers hear the connections close, and ask witnesses | about 0; 0.8 if the node is silent |
+| The claim: at least one trip | 0.05 to 0.2 |
+| Finding the last segment, and sealing: at least one | 0.05 to 0.2 |
+| The lease and its margin, which hide the second manifest and the replay | 2.2 |
+| The first commit: one trip | 0.05 to 0.2 |
+
+That is 2.35 to 2.8 s, and an idle cluster takes about 2.8. So only the lease is worth attacking.
+
+| option | against it |
+|---|---|
+| Skip the wait if the owner's connections were closed | A firewall closes them too, and the owner would go on serving stale reads. |
+| Have a process on the dead node's host vouch for its death | It would save 2.2 s after `kill -9`, and nothing when a machine is lost. A message could then make a takeover unsafe. |
+| Run transactions during the wait, and hold their replies | It saves one trip. Each connection can have only one waiting, so the backlog stays. |
+| `--lease 1s` | It saves 1.1 s today, but reads stall whenever the store takes over half a second. |
+
+## Three known issues, and what each would take
+These are sketches. None was tried.
+
+- **A small node replays a huge commit.** Replay would have to stream a commit's writes into a checkpoint, and not hold the record and the memtable at once. Or placement could pass over nodes that are too small for a database's tail.
+- **Stalled databases hold up a neighbour's large writes.** Memory that waits on a refusing prefix needs a cap for the whole node, with the rest kept for databases whose writes land. What they hold already can be freed only by closing them.
+- **A very slow store spoils a stop.** A close should go on while its requests succeed, within the stop's 90 s, and not end at 20. Beyond that it needs fewer trips in a row, such as one manifest for the archive and the release.

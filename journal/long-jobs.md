@@ -113,3 +113,18 @@ run. And on virtual time nothing can happen between a job's last free round and 
 - A rewritten table is cold. The job knows which rows were written meanwhile, but not which were read.
 - A job does not slow writers that outrun it. Placement does not know of jobs, though a move now costs only minutes.
 - ADD FOREIGN KEY is still checked in the statement's transaction, with writers held off.
+
+## An index that never ended
+Under `varve verify --rate 7000`, `CREATE INDEX` on under 200,000 rows had twice [had no reply in 55 s](promise-runs.md#the-rate). We guessed that the job was starved, or that writers outran it.
+Timing each step showed neither: on 40,000 rows, loading took under 0.9 s, catching up at most 2 s, and the pause at most 0.7 s. But **a job that had finished was thrown away**, and its statement began again. That befell two builds of four.
+
+Closing the guard replays every open writer, and a replayed writer locks what it reads. So each try left more writers holding the locks that the next one needed.
+
+| cause | change |
+|---|---|
+| The statement lost a deadlock as it wrote the table's entry. A replayed writer holds that while it waits for the guard. It waits through a child, so the rule that spares parents spared the writer. | Once its job has caught up, the statement loses no deadlock to a writer. |
+| A writer opened the guard while the statement was queueing for its lock. | That costs one more round of catching up, and not the job. |
+| That wait had no limit, and every writer queued behind it. This fits the 5 s without commits, which we did not see again. | It has the 200 ms that it was meant to have, doubling with the pause. |
+
+Locking the entry before the guard would only reverse the deadlock, since a replayed writer keeps its lock on the guard.
+The statement's wait for the entry is still unbounded, so an idle client that holds it after a replay can stall the table's writers.

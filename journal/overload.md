@@ -236,3 +236,24 @@ A move can still be slow: one took 79 s, and another 67. We did not trace them.
 - It dropped every step that succeeded before it judged, so it never saw the `ROLLBACK` that ends the excuse for a lost transaction's errors.
 - Turning a feed on excused 1213 for readers, and for writers that can be replayed. It no longer does.
 - With the eldest first, a pipelined follower could pass its own leader in the queue for a second row. The leader then took that row, and the follower started again. One that follows a younger transaction now takes a new place.
+
+## Moves that took a minute
+
+With the flags above and `-faults move`, on eight cores of a busy machine, moves of the database with the crowded rows took 9, 26 and 69 s.
+Stacks, taken every two seconds, showed the owner waiting for statements that could not start over. That is a priority inversion: the move waits for a `CALL`, and the `CALL` for the flood.
+
+| the move waited for | which waited for |
+|---|---|
+| some 70 `CALL`s | row locks, behind the whole backlog, once for each of their statements |
+| two `LOAD DATA`s of at most 3,000 rows, for 50 s | the processors, in rotation with 1,623 joins that an earlier move had let in at once |
+
+| option | verdict |
+|---|---|
+| End those statements after a while | It breaks promise 46. |
+| Refuse all new transactions until the backlog has gone | Every client would stall for as long as the backlog. |
+| Let a `CALL` hold its database only from its first commit | Not built. It would help a load of nothing but `CALL`s, but not a procedure's second statement. |
+| Such statements always go first | A load of `CALL`s would starve the rest. |
+| **Priority inheritance: just those that a move is waiting for go first, for at most 10 s** | Chosen. The limit is for procedures that loop, two of which could keep a row to themselves. |
+
+By itself, in virtual time, with 100 transactions of 100 ms queued for each of a `CALL`'s two rows, the move waits at most 0.4 s, where the backlog is 9 s.
+In the flooded check, the one real move of the crowded rows then took 9.4 s. A seed does not repeat the timing, so that is weak evidence.
