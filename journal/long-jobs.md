@@ -116,7 +116,7 @@ run. And on virtual time nothing can happen between a job's last free round and 
 
 ## An index that never ended
 Under `varve verify --rate 7000`, `CREATE INDEX` on under 200,000 rows had twice [had no reply in 55 s](promise-runs.md#the-rate). We guessed that the job was starved, or that writers outran it.
-Timing each step showed neither: on 40,000 rows, loading took under 0.9 s, catching up at most 2 s, and the pause at most 0.7 s. But **a job that had finished was thrown away**, and its statement began again. That befell two builds of four.
+Timing each step showed neither: on 40,000 rows, loading took under 0.9 s, catching up at most 2 s, and the pause at most 0.7 s. But **a job that had finished was thrown away**, and its statement began again. That befell two builds of five.
 
 Closing the guard replays every open writer, and a replayed writer locks what it reads. So each try left more writers holding the locks that the next one needed.
 
