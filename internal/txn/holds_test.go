@@ -61,7 +61,8 @@ func TestHoldsThatLoopDoNotKeepARowToThemselves(t *testing.T) {
 		clients.Go(func() { w.AwaitHolds(w.Context()) })
 		synctest.Wait()
 		began := time.Now()
-		if w.useRows(nil, 0, "a"); time.Since(began) > hurryLimit+4*each {
+		w.useRows(nil, 0, "a")
+		if time.Since(began) > hurryLimit+4*each {
 			w.Errorf("another client waited for %v", time.Since(began))
 		}
 	})

@@ -120,7 +120,8 @@ func (b *binder) settled(o operand, rows *[]*plan.Subquery) operand {
 			settle(&o.fields[i])
 		}
 	}
-	if settle(&o); computed != nil {
+	settle(&o)
+	if computed != nil {
 		*rows = append(*rows, &plan.Subquery{Kind: plan.Scalar, Plan: project(&plan.Values{Rows: [][]expr.Expr{nil}}, computed)})
 	}
 	return o
