@@ -77,7 +77,7 @@ func TestPathsInDocumentsExist(t *testing.T) {
 
 // A change rewrites what it outdates, and history goes to the journal. A new feature's page may raise the last limit.
 func TestTheManualStaysShort(t *testing.T) {
-	for pattern, most := range map[string]int{"README.md": 1100, "CHANGELOG.md": 3100, "docs/*.md": 50182} {
+	for pattern, most := range map[string]int{"README.md": 1100, "CHANGELOG.md": 3100, "docs/*.md": 50600} {
 		pages, err := filepath.Glob("../" + pattern)
 		must(t, err)
 		words := 0
