@@ -93,6 +93,7 @@ var knownFaults = []struct {
 	{why: "MySQL's MIN or MAX of an ENUM goes by its text or by its number, as the plan has it", pattern: `(enum|set)\('.*(min|max)\((distinct )?\w+\.s\d\)`},
 	{why: "MySQL does not sort JSON arrays and objects by their contents", pattern: `values .*'[\[{].*\.j1\b.* order by `},
 	{why: "MySQL loses a row that an outer join pads, if it is compared with a subquery's row", pattern: `(left|right) join .*\(\(\w+\.\w+, \w+\.\w+\) (<|<>|>=) \(select `},
+	{why: "MySQL does not find a row of NULLs to be NOT IN an empty INTERSECT", pattern: `null.*\(\(\w+\.\w+, \w+\.\w+\) not in \(select [^()]* intersect `},
 	{why: "MySQL keeps a correlated COUNT(DISTINCT) that HAVING has rejected", pattern: `\(select count\(distinct .* having `},
 	{why: "MySQL drops the totals of a ROLLUP over a derived table of one row", pattern: `from \(select (count|sum|min|max)\(.* with rollup`},
 	{why: "MySQL swaps the columns of a RIGHT JOIN that is joined again with USING", pattern: `select \* from .* right join .* using `},
