@@ -257,3 +257,5 @@ Stacks, taken every two seconds, showed the owner waiting for statements that co
 
 By itself, in virtual time, with 100 transactions of 100 ms queued for each of a `CALL`'s two rows, the move waits at most 0.4 s, where the backlog is 9 s.
 In the flooded check, the one real move of the crowded rows then took 9.4 s. A seed does not repeat the timing, so that is weak evidence.
+
+In the queue for processors, such a statement takes its turns in the short lane, so other tenants lose nothing. By itself, in virtual time, one of 200 equal statements ends within the first quarter of their time, and not at its end.

@@ -26,7 +26,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		s.beginExecution(req, enlisting, 0)
 		s.tx.lastOpened, s.tx.handover.refused, s.tx.callRestarts = nil, nil, 0
 		result, err = s.dispatch(ctx, req, stream)
-		s.tx.handover.release()
+		s.tx.releaseDatabase()
 		s.locks.Check()
 		if sqlerr.EndsTransaction(err) {
 			if main := s.tx.main; main != nil {

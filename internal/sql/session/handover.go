@@ -33,6 +33,7 @@ func (tx *txnManager) holdDatabase(d *storage.Database) error {
 		h.refused = d.Manager()
 		return tx.run.fail(errHandingOver)
 	}
+	tx.waits.admission.SetUrgency(h.hold.Urgency())
 	return nil
 }
 
@@ -47,9 +48,10 @@ func (tx *transaction) databaseInUse() *storage.Database {
 	return nil
 }
 
-// release lets a handover go ahead.
-func (h *handoverHold) release() {
-	if h.hold != nil {
+// releaseDatabase lets a handover go ahead.
+func (tx *txnManager) releaseDatabase() {
+	if h := &tx.handover; h.hold != nil {
+		tx.waits.admission.SetUrgency(nil)
 		h.hold.Release()
 		h.hold = nil
 	}

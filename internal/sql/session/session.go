@@ -135,7 +135,7 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 // Close rolls back the open transaction and frees the session's locks.
 func (s *Session) Close() {
 	s.tx.abort()
-	s.tx.handover.release()
+	s.tx.releaseDatabase()
 	s.router.remote.close()
 	s.router.parked.close()
 	s.admission.Close()

@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 	"time"
+
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 const (
@@ -58,6 +60,8 @@ type usage struct {
 
 	backlogged bool
 
+	urgency atomic.Pointer[lock.Urgency]
+
 	// Shares.mu guards the rest.
 	shape     uint64        // zero if it began before the processors were saturated
 	slices    int           // how often it has yielded
@@ -109,6 +113,9 @@ func (s *Seat) Spare() {
 		s.yields.Store(spared)
 	}
 }
+
+// SetUrgency has the seat's statements queue as short ones while u is raised, however long they are. u may be nil.
+func (s *Seat) SetUrgency(u *lock.Urgency) { s.urgency.Store(u) }
 
 // hasRoom is nearly the whole cost of a statement while the processors are not saturated.
 func (s *Shares) hasRoom() bool {
@@ -169,6 +176,9 @@ func (s *Seat) nextLaneLocked(hadTurn bool) lane {
 	if s.slices == longSlices+1 && s.probation && s.yields.Load() < spared && s.tenant.crowded() {
 		s.foreseen = true
 		return newLong
+	}
+	if s.urgency.Load().Raised() {
+		return admitted
 	}
 	return yielded
 }
