@@ -128,3 +128,5 @@ Closing the guard replays every open writer, and a replayed writer locks what it
 
 Locking the entry before the guard would only reverse the deadlock, since a replayed writer keeps its lock on the guard.
 The statement's wait for the entry is still unbounded, so an idle client that holds it after a replay can stall the table's writers.
+
+With the three changes together, under the same load, three builds of three ended without a second job, in 2.3 to 4.4 s. The largest had 57,000 rows, so no sorted job was timed.

@@ -259,3 +259,6 @@ By itself, in virtual time, with 100 transactions of 100 ms queued for each of a
 In the flooded check, the one real move of the crowded rows then took 9.4 s. A seed does not repeat the timing, so that is weak evidence.
 
 In the queue for processors, such a statement takes its turns in the short lane, so other tenants lose nothing. By itself, in virtual time, one of 200 equal statements ends within the first quarter of their time, and not at its end.
+
+**It is not a cure.** In a run with inheritance in both kinds of queue, the database with the joins moved in 4 to 10 s, where it had taken 60. But that with the crowded rows took 9, 24 and **65 s**, much as before.
+We took no stacks of that move. The suspects are the limit of 10 s, the queue for admission, which ignores urgency, and the holders of a `CALL`'s rows, which do not inherit it.
