@@ -26,6 +26,8 @@ It is refused as before, with the reason, for a table that has rows, triggers or
 - An import reports a duplicate as error 1062, from whichever chunk is being sent. `IGNORE` would have made a warning of that, and gone on without the chunk. So it is reported as 50005.
 - The first plan was a threshold of bytes. But a small node runs out of working memory long before 128 MiB, so the refusal itself is the signal.
 - A refusal for memory comes after the row is written, and one for size before. Counting the rows that are moved tells which.
+- The rollback undoes all of the statement's writes, and only the table's rows are moved. With `SET v = f(u)`, where `f` logs each row, a load of 36,000 rows succeeded and kept 2,796 of the log's.
+  Triggers had been thought of, but stored functions were built at the same time. Such a load is now refused. Undoing only the table's keys would keep the log, but a function that reads the table would still miss the moved rows.
 
 ## Measured
 

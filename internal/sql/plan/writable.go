@@ -71,7 +71,8 @@ type Writer interface {
 // BulkWriter is a Writer that may be able to insert more rows than a transaction can hold.
 type BulkWriter interface {
 	// Loader returns the Writer to use for the rows of a file. done must be called before the statement ends.
-	Loader() (_ Writer, done func())
+	// callsRoutines says that a stored function may read or write tables between two rows.
+	Loader(callsRoutines bool) (_ Writer, done func())
 }
 
 // StoredRow is a row that a Writer has read.

@@ -25,9 +25,10 @@ import (
 type loader struct {
 	plan.Writer // table, and then chunk
 
-	table    *tableWriter
-	start    txn.Savepoint
-	inserted int64 // into the transaction
+	table         *tableWriter
+	start         txn.Savepoint
+	inserted      int64 // into the transaction
+	callsRoutines bool
 
 	im       *tableImport
 	receiver *receiver // nil while the transaction has the rows
@@ -38,13 +39,13 @@ type loader struct {
 const loadChunkBytes = 1 << 20
 
 // Loader implements plan.BulkWriter.
-func (w *tableWriter) Loader() (_ plan.Writer, done func()) {
-	l := &loader{Writer: w, table: w, start: w.tx.Savepoint()}
+func (w *tableWriter) Loader(callsRoutines bool) (_ plan.Writer, done func()) {
+	l := &loader{Writer: w, table: w, start: w.tx.Savepoint(), callsRoutines: callsRoutines}
 	return l, l.close
 }
 
 // Loader implements plan.BulkWriter. The file is one chunk of the client's own import.
-func (c *chunkWriter) Loader() (_ plan.Writer, done func()) { return c, func() {} }
+func (c *chunkWriter) Loader(bool) (_ plan.Writer, done func()) { return c, func() {} }
 
 func (l *loader) Insert(r sql.Row) error {
 	err := l.Writer.Insert(r)
@@ -67,6 +68,8 @@ func (l *loader) obstacle() (string, error) {
 		return "the table is temporary", nil
 	case !w.tx.OneShot():
 		return "it is not in autocommit", nil
+	case l.callsRoutines: // whose writes would be undone with the rows, and whose reads would miss them
+		return "it calls a stored function that uses tables, or whose result varies", nil
 	case slices.ContainsFunc(w.parents, (*reference).isSelfReference): // whose check depends on the order of the rows
 		return "the table refers to itself, and foreign_key_checks is on", nil
 	}

@@ -138,3 +138,24 @@ func TestALargeLoadKeepsItsForeignKeys(t *testing.T) {
 		})
 	}
 }
+
+// Moving the rows to an import would undo what the function has written, and hide them from what it reads.
+func TestALargeLoadIsRefusedIfItsFunctionUsesTables(t *testing.T) {
+	for name, test := range map[string]struct{ body, want, rows string }{
+		"writes":   {"if u = 9 then insert into log values (u); end if; return u", "error 50005", "0"},
+		"reads":    {"if u = 35000 then return (select -count(*) from t); end if; return u", "error 50005", "0"},
+		"computes": {"return u", "ok 35999", "35999"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				f.exec(wideTable, "alter table t add v int", "create table log (u int)",
+					"create function f(u int) returns int deterministic begin "+test.body+"; end")
+				f.sender(func() error { return nil }, "").expect(loadWide+", v = f(u)", test.want)
+				f.expect("select count(*) from t", test.rows)
+				f.expect("select count(*) from log", "0")
+				f.expectNoJob()
+			})
+		})
+	}
+}

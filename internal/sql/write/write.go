@@ -220,7 +220,7 @@ func (p *Program) Run(env *expr.Env, memory Memory, limit int64, yield func() er
 	}
 	if p.File != nil && p.Kind == plan.Insert {
 		if bulk, ok := r.edits[0].rows.(plan.BulkWriter); ok {
-			loader, done := bulk.Loader()
+			loader, done := bulk.Loader(p.callsRoutines)
 			defer done()
 			r.edits[0].rows = loader
 		}
