@@ -64,6 +64,19 @@ with the node, the store and the clients of each on the same cores. Each cell li
   At first half of its time was spent waiting for the store. Fetching the next archives meanwhile took 96,000 commits from 0.82-1.00 s to 0.61-0.79 s, by itself, on four cores of a loaded machine.
   What is left is decoding rows (29%), checksums and the socket (22%), decompression (16%) and parsing records (11%). Nothing is shared between readers.
 
+### On the last build
+
+`ce5e0258` ran three times on 8 cores for each case, beside another benchmark. The host withheld 10, 11 and 1% of the time.
+
+| | off | on, two readers |
+|---|---|---|
+| node's CPU, µs a commit | 663, 646, 666 | 687, 668, 694 |
+| p99, ms | 392, 188, 156 | 305, 192, 161 |
+| to a reader, p99 ms | | **91, 94, 73** |
+| catching up, thousands of commits/s | | 83, 104, 139 |
+
+**The delay has grown, and now misses its target** even in the quiet run. We did not trace that.
+
 ## What the real clients found
 
 The encodings of values were right the first time. The surprises were all around them.

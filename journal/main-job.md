@@ -237,3 +237,28 @@ To take CPU away, the node, the store and the client were all stopped for 10 ms 
 The misses of a packet and of `pipelined` are within 8% of [the floor](dating-commits-ahead.md#tuning-that-gained-nothing), and a shorter lead did not cure them.
 We do not know why the later runs of `locked` were slower. Their median was 4 ms higher too. Nothing was refused in them, so the rule that had changed did not apply.
 [The queues](queues-at-store-bound-rows.md) have a page of their own.
+
+## The figures of release 0.3.0
+
+`160a0ff7` ran three times on an idle machine of 32 cores, with the settings of `scripts/bench-figures main`, in three waves of three cases, on 10 to 12 cores each. Every audit balanced.
+Of about 1,200 CPU-seconds in a wave, the host withheld 14, 4 and 73 in the first; 43, 9 and 120 in the second; and 56, 1 and 9 in the third. [The verdicts](targets.md) have their own page.
+
+| wave | case | turned away, % | p50 | p99 | edits' p99 | cooler sales' p99 | reads' p99 | CPU |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `--tries 3` | 11.93, 11.91, 12.19 | 105, 105, 106 | 289, 287, 307 | 161, 153, 164 | 243, 243, 258 | 109, 107, 110 | 1,016, 948, 975 |
+| 1 | `locked` | 0 | 142, 140, 145 | 168, 159, 184 | 170, 164, 177 | 165, 158, 175 | 5.3, 2.8, 6.8 | 933, 893, 899 |
+| 1 | the same at `14c69a25` | 0 | 145, 141, 146 | 179, 163, 240 | 182, 166, 224 | 177, 162, 232 | 6.0, 3.0, 46 | 964, 888, 910 |
+| 2 | `--sale call` | 0 | 145, 139, 146 | 175, 161, 178 | 193, 166, 205 | 171, 160, 173 | 10.7, 3.8, 13.3 | 765, 683, 743 |
+| 2 | the same at `14c69a25` | 0 | 140, 140, 147 | 164, 159, 172 | 178, 168, 195 | 161, 157, 167 | 7.7, 4.9, 8.7 | 762, 683, 758 |
+| 2 | 100 tenants | 3.50, 3.41, 3.54 | 110, 105, 110 | 379, 326, 355 | 193, 179, 189 | 206, 184, 198 | 104, 100, 102 | 1,041, 983, 1,015 |
+| 3 | `pipelined` | 0 | 142, 142, 140 | 160, 158, 161 | 165, 162, 165 | 159, 156, 159 | 3.7, 1.9, 3.1 | 923, 874, 925 |
+| 3 | `--sale packet` | 0 | 137, 137, 141 | 158, 167, 164 | 169, 172, 168 | 153, 164, 161 | 8.8, 6.0, 8.8 | 777, 703, 762 |
+| 3 | `--workload sales` | 0 | 138, 142, 140 | 156, 161, 156 | | | 3.6, 2.5, 2.5 | 705, 693, 728 |
+
+The quieter half of the tenants had a p99 of 186, 171 and 187 ms.
+
+`14c69a25` is from before [statements could skip the queue](many-cores.md), which we suspected of adding 10 ms to the p99. The later build lost all three pairs of `CALL`s, and won all three of `locked`.
+In the quiet run the differences were 2 and 4 ms, so we see no net cost.
+
+[The baseline](baseline.md) ran the simple sale ten minutes earlier, on 16 cores of another such machine, so not in turn with these. It made 3,199, 3,189 and 4,995 commits a second, with a p99 of 12.3 s, 11.8 s and 233 ms,
+at 1,779, 1,637 and 1,390 µs each. That host withheld 148, 164 and 12 CPU-seconds of about 1,400.

@@ -32,7 +32,7 @@ The stored progress names the position from which a cutover must read the log ag
 
 ## Speed
 `scripts/bench-moving-in`, with MySQL 8.4 and a store at 50-200 ms a request. A sale changes four rows.
-The node, the importer, MySQL, its load and the store all shared four cores, of a machine whose load was about 175. It has yet to be timed on an idle one, but for one run in which 1.5 GB of images came in at 140 MB/s on eight cores.
+The node, the importer, MySQL, its load and the store all shared four cores, of a machine whose load was about 175. [An idle one](#on-an-idle-machine) was little faster. In one run there, 1.5 GB of images came in at 140 MB/s on eight cores.
 
 | | target | three runs |
 |---|---|---|
@@ -69,6 +69,18 @@ At a load of about 30, for 800 MB of 1 KB rows:
 
 The rows arrive nearly in the order of their key, so they could go straight to pages, and only the indexes be sorted. That would halve the bytes, and spare a table of terabytes its passes of merging. It has not been built.
 A table of one range goes by ordinary commits. With 32 of those in flight instead of 8, a database of 307 tables took 12.5 s instead of 21.3.
+
+### On an idle machine
+These are three runs of `ce5e0258`, with `MB=1000`. The node and the importer shared 8 cores of 32, and MySQL and the store had 8 more. The host withheld under 1% of the time.
+
+| | |
+|---|---|
+| lag at 5,000 sales a second: the median; the worst | 0.32, 0.30, 0.32 s; 0.44, 0.44, 0.51 s |
+| a cutover | 0.7, 0.8, 0.6 s |
+| catching up | 16,540, 18,152, 21,852 a second |
+| the first copy, of 1 GB in rows of 1 KB | 60, 60, 62 MB/s |
+
+The copy used under two of its eight cores, so the load on the other machine was not its limit. We did not trace what it waits for, or how much of its 16 s is a fixed cost.
 
 ## What went wrong
 - A step that was ahead of its turn held the memory that the step before it needed. On a node of 512 MiB they waited for each other for a minute at a time. Now it takes only spare memory, and the importer bounds its bytes in flight.
