@@ -68,6 +68,8 @@ The wait is now put off until something reads the copy. That is sound only if th
 | Any later scan, and any read of a new row. | Sound, but an order's lines would wait at their foreign key. |
 | **Any statement that reads or changes a row of the table that has the copy.** | Two calls in `storage`. Further inserts, and foreign keys to the new row, do not wait. |
 
+We first missed that a foreign key may refer to an index that is not unique, and so to the copy itself. A child that was accepted then told the number. Such a lookup now waits too.
+
 Under a unique key, as for invoice numbers, success tells that the number was free. To prove that of every state that a crash could leave would take a lookup for each, so it still waits. Send such a transaction whole.
 
 PyMySQL ran closed loops on one row for 6 s, on four cores of a loaded machine. Each number was given once.

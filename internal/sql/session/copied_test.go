@@ -47,6 +47,7 @@ func TestACopiedNumberIsWaitedForOnlyOnceAReplyCouldTellIt(t *testing.T) {
 		{then: "replace into o (id, n) values (7, 2)", waits: waits},
 		{then: "insert into t (id, n) select 9, n from o where id = 7", waits: waits},
 		{then: "select n from t where id = 1", waits: waits},
+		{setUp: "create table c (n int, foreign key (n) references o (n))", then: "insert into c values (2)", waits: waits},
 		{then: "rollback", waits: waits},
 	} {
 		runWithSlowLog(t, c.column+c.setUp+c.insert+c.then, func(l *slowLog) {

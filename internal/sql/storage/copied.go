@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -29,4 +32,12 @@ func (r *reader) getRow(ctx *sql.Context, tx *txn.Txn, key []byte) (kv.Value, er
 		}
 	}
 	return tx.GetToCopy(ctx, key, r.access, copied&^checked, into.layout.place())
+}
+
+// useCopiesInParent precedes the search for a parent, which tells of a copy by finding it. None is in a unique key.
+func (w *tableWriter) useCopiesInParent(ref *reference) {
+	isKey := func(ix *plan.Index) bool { return ix.Unique && slices.Equal(ix.Parts, ref.theirs) }
+	if ref.other != nil && !slices.ContainsFunc(ref.other.Schema().Indexes, isKey) {
+		w.tx.UseCopies(ref.other.layout.place())
+	}
 }

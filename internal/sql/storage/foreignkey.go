@@ -222,6 +222,7 @@ func (w *tableWriter) checkParents(before, r sql.Row) error {
 		if w.generatesBothEnds(ref) && ref.other.isStale() { // r has the new values, even in a stale child
 			return errStaleKey(ref.other.Table)
 		}
+		w.useCopiesInParent(ref)
 		found, err := w.hasMatch(ref, r)
 		if err != nil {
 			return err
