@@ -262,3 +262,16 @@ In the quiet run the differences were 2 and 4 ms, so we see no net cost.
 
 [The baseline](baseline.md) ran the simple sale ten minutes earlier, on 16 cores of another such machine, so not in turn with these. It made 3,199, 3,189 and 4,995 commits a second, with a p99 of 12.3 s, 11.8 s and 233 ms,
 at 1,779, 1,637 and 1,390 µs each. That host withheld 148, 164 and 12 CPU-seconds of about 1,400.
+
+### Against other servers
+
+Straight afterwards, on another such machine, these ran side by side. The host withheld 1.7, 0.6 and 0.3% of the time. Saturated runs were short: 5 s, after 9 s of warming up.
+On eight cores MariaDB was only 70 to 78% busy, and MySQL 88%, which may flatter Varve. Both builds had pipelining in the mix.
+
+| | `160a0ff7` | `0a20bc70` | MariaDB 10.11 | MySQL 8.4 |
+|---|---|---|---|---|
+| µs a sale, one core | 340, 274, 258 | 701, 598, 555 | 447, 495, 370 | 798, 830, 740 |
+| µs in the mix, one core | 468, 387, 394 | 1,166, 928, 739 | 730, 599, 632 | 1,218, 1,072, 972 |
+| µs a sale, eight cores | 408, 410, 350 | 1,070, 933, 999 | 606, 603, 538 | 971, 887, 924 |
+| sales a second on those | 19,301, 19,096, 22,393 | 7,460, 8,477, 7,873 | 9,750, 9,261, 11,541 | 7,177, 7,924, 7,599 |
+| the mix at 5,000 a second, p99 ms | above | 235, 157, 166 | 28, 18, 9 | 4,387, 174, 607 |

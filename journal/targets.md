@@ -28,9 +28,9 @@ These are the mix at 5,000 commits and 5,000 reads a second. The targets ask for
 
 | case | target | measured | verdict |
 |---|---|---|---|
-| commits per core, against MariaDB 10.11 | 2.0 | [1.26 to 1.65 on one core, 1.04 to 1.19 on eight](main-job.md#the-same-builds-on-a-quiet-host), at `21d1e708` | **missed** |
-| against MySQL | 3.0 | [1.5 to 2.2 times 8.4's](point-statements.md), at `9967f08a` | **missed** |
-| one database on 8 cores | 40,000/s | [18,655, 19,438, 19,754](many-cores.md) | **missed** |
+| commits per core, against MariaDB 10.11 | 2.0 | [1.3 to 1.8 on one core, 1.5 on eight](main-job.md#against-other-servers), at `160a0ff7` and prepared; earlier, [1.3 as text](point-statements.md) | **missed** |
+| against MySQL | 3.0 | [2.2 to 3.0 times 8.4's](main-job.md#against-other-servers), at `160a0ff7` | **missed** |
+| one database on 8 cores | 40,000/s | [19,301, 19,096, 22,393](main-job.md#against-other-servers), at `160a0ff7` | **missed** |
 | one database at 20,000/s | p99 170 | [1,167, 232, 1,441](engine-cpu.md#the-mutex-was-not-the-wall), on 8 cores | **missed** |
 | cores for the mix | 2 | [two make 2,800 to 4,800 a second](many-cores.md) | **missed** |
 | a forwarded sale | MariaDB's CPU for a direct one | [twice that](cost-of-forwarding.md) | **missed** |
