@@ -395,3 +395,40 @@ Owners were killed, stopped, paused and moved, and came back with their own, old
 
 - **`TestAnAccountThatKeepsEndingNodesIsHeldOff`.** A crash was [forgotten if no witness answered in time](bugs/a-crash-counted-only-after-a-restart.md). That is fixed, but no log shows that it was the cause.
 - **`TestBackups` is still not traced.** Its four usual seeds passed 1,000 times each, and 1,500 fresh ones once. So did 150 runs each of the first ten at the parent of cfc4740a, so nothing shows that this fix was its cure.
+
+## Functions, temporary tables, search and `RETURNING` together
+
+All four runs are of 3ce81daf, on eight cores of a machine with a load of up to 95. Later fixes to copied numbers and `LOAD DATA` are in none of them.
+
+| seed | shape | faults | commits | what broke |
+|---|---|---|---|---|
+| 8823101 | [the new features in one transaction](promise-runs-features.py): six moves, four kills, two pauses | 12 | 3,478 | nothing, in 423 snapshots |
+| 8823102 | four feeds, `-replicas 2 -overlap 2` | 11 | 20,144 | nothing; one timeout in a planned move, which had run its full length |
+| 8823103 | `varve verify --duration 90s` | 10 | 33,582 | **"documented errors": five statements got 1317 from a stopping node** |
+| 8823104 | `-overload 4000`; no kill or pause was drawn | 4 | 162,311 | nothing, in 196,930 refusals; no timeout in a planned move; three pipelined reads excused |
+
+The script judges promises 1 to 3, 12, 29, 70 and 71. A function's counters say which rows a snapshot must have, a search must equal a scan, no returned number may repeat, and a temporary table must hold its own session's commits and nothing refused.
+
+**The failure is not fixed, has no test, and was not run again.** The owner was stopped while a link was held to 500 KB a second. The three statements whose times were printed had run for 47 to 53 s.
+[The manual](../docs/operations.md#upgrades-and-restarts) gives statements a minute after SIGTERM, and then 1317, so the judge probably lacks that case. Why they took so long was not traced. No rule about data was broken.
+
+In the flooded run, service took 15 s to return after the system database was moved.
+
+**Not checked:** 5,000 commits a second, backups, moving in, a roll from 0.2.0, GCS and Azure, multi-valued indexes, and a `LOAD DATA` that outgrows its transaction.
+
+### Changes to tests since 27ac404e
+
+| change | verdict |
+|---|---|
+| The shared log's test writes 40 KB for 30 | Its limits on waits stand. The old load lay just under the threshold, so the test was wrong. It would now miss a threshold that rose by up to 30%. |
+| The fuzzer's excuse for `NOT IN` an empty `INTERSECT` | A real fault. MySQL 8.4 differed from Varve in 105 of 720 such queries. In the five that we read, it dropped `(1, NULL)`, though it found the subquery empty. Our first try showed nothing, as its operands had no NULL. |
+| Five long statements are no longer too deep | They must now parse. Those limits were the old parser's. |
+| Two malformed `WITH` clauses get 1064 | As in MySQL. The well-formed ones still test the privilege. |
+| Code that does not parse is listed and shown | Stricter: calling it must fail, and name the cure. |
+| `FIND_IN_SET` replaced `LOCATE` in the test of stale tables | The old case fails, since `LOCATE` now takes only the searched string's collation. For that expression MySQL, 0.2.0 and this build agreed on our one sample. An index of 0.2.0 on a `LOCATE` whose value has changed agreed with a scan, and `varve upgrade` named it. |
+| `quota.Saturate` calls the next without opening a round | It does what it did before. So its users do not test skipping the queue. |
+| The engine tests' known failures | Five fewer, and one more, where MySQL also gives 3770. |
+| Three reproductions were deleted, and their cases listed as differences | None gives a wrong result. But it is looser: those tests no longer show that the manual is right. Not restored. |
+| Two reproductions of freezes left the unfixable ones | They have only moved. Their old forms still fail, and both are known issues. |
+| The test of nodes that start together | Its successor restarts by each address in turn, and no longer stages the race. No address is erased any more. |
+| The promises | None is weaker. 69 gains a comparison, and says what that can miss. |
