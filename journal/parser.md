@@ -84,3 +84,6 @@ The point statement makes 20 allocations where it made 95. We expected the liter
 
 At 18 MB/s this is far from what memory allows: a token takes 32 bytes, and the library's nodes are large. Going further means other nodes, and we stopped, since neither case is on the main job's path.
 A statement whose shape is known is only tokenized, and a long `INSERT` of nothing but literals has only its first two rows parsed.
+
+The other direction was missed too. `MEMBER OF`, and `RETURNING` in an `UPDATE` or a `DELETE`, could be stored before `varve upgrade`, though a rollback could not parse them. Both now wait for it.
+The gate is a list of nodes, so it misses what leaves no mark in the tree, such as `MATCH c AGAINST` without parentheses. A complete one would need the old grammar.

@@ -77,6 +77,9 @@ func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr
 		if isSubquery || isCall && slices.Contains(sessionFunctions, call.Name.Lowered()) || isColumn && isVariable(column) {
 			u.fail(u.disallowed, owner, "contains a subquery, a variable or a disallowed function")
 		}
+		if isCall {
+			checkMemberOf(e.db, call)
+		}
 		if isCall && new(expr.Builder).TraitsOf(call.Name.Lowered(), len(call.Exprs))&expr.ActsAsSession != 0 { // it is spatial, and root may come to run it
 			check(e.host.Authorize(e.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}))
 		}

@@ -28,6 +28,9 @@ func (r *runner) createRoutine(spec *sqlparser.ProcedureSpec) {
 	var checker procedure.Visitor = procedureChecker{}
 	if of == parse.FunctionObject {
 		checker = functionChecker{}
+		if _, result := parse.Signature(spec); result.Zerofill {
+			refuse("A function cannot return a ZEROFILL type; return a string, and pad it with LPAD()")
+		}
 		if bind.IsBuiltIn(r.ctx, named) {
 			r.failUnless(true, code(1585, "HY000").New("This function '%s' has the same name as a native function", named))
 		}
@@ -51,12 +54,30 @@ func (c *storedCode) checkSyntax() {
 			if node.Object == parse.FunctionObject {
 				check(c.db.RequireNewSyntax("A routine with DROP FUNCTION"))
 			}
+		case sqlparser.Update:
+			c.checkReturning(node.Returning)
+		case sqlparser.Delete:
+			c.checkReturning(node.Returning)
 		case sqlparser.FuncExpr:
+			checkMemberOf(c.db, node)
 			if !node.Qualifier.IsEmpty() && bind.IsBuiltIn(c.ctx, node.Name.String()) { // stored text does not name its database
 				refuse("Stored code cannot call the function %s, which has the name of a built-in one; rename it", node.Name)
 			}
 		}
 	})
+}
+
+func (c *storedCode) checkReturning(list sqlparser.SelectExprs) {
+	if len(list) > 0 {
+		check(c.db.RequireNewSyntax("A routine with RETURNING in an UPDATE or a DELETE"))
+	}
+}
+
+// checkMemberOf comes before any call is stored.
+func checkMemberOf(d *storage.Database, call sqlparser.FuncExpr) {
+	if call.Name.EqualString(parse.MemberOf) {
+		check(d.RequireNewSyntax("MEMBER OF in a view, a routine or a table's definition"))
+	}
 }
 
 // procedureChecker binds nothing, since each statement of a procedure is checked when it runs.
