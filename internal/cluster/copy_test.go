@@ -240,16 +240,51 @@ func TestASoundNodeStartsBesideOneThatIsAboutToBeRefused(t *testing.T) {
 	}
 }
 
+// at is a bucket with an address of its own. It calls challenged, unless that is nil, before its node compares stores.
+type at struct {
+	objstore.Bucket
+	address    string
+	challenged func()
+}
+
+func (b at) Address() string { return b.address }
+
+func (b at) Create(ctx context.Context, name string, data []byte) error {
+	if b.challenged != nil && isChallenge(name, data) {
+		b.challenged()
+	}
+	return b.Bucket.Create(ctx, name, data)
+}
+
+// startTogether starts nodes that each have their name for the store's address. None is admitted before all have asked to be.
+func (r *rig) startTogether(names ...string) {
+	var allHaveAsked sync.WaitGroup
+	allHaveAsked.Add(len(names))
+	r.edit = func(cfg *server.Config) {
+		cfg.Bucket = at{cfg.Bucket, cfg.Cluster.Name, sync.OnceFunc(func() {
+			allHaveAsked.Done()
+			allHaveAsked.Wait()
+		})}
+	}
+	outcomes := make(chan error, len(names))
+	for _, name := range names {
+		go func() { outcomes <- r.start(name, "secret") }()
+	}
+	var err error
+	for range names {
+		err = errors.Join(err, <-outcomes)
+	}
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
 func TestEveryAddressThatHasServedCanRestartTheCluster(t *testing.T) {
 	r := newRig(t, nil)
-	moved := func(cfg *server.Config) { cfg.Bucket = elsewhere{cfg.Bucket} }
-	r.edit = moved
-	if err := r.start("x", "secret"); err != nil {
-		t.Fatal(err)
-	}
-	eventually(t, "etcd has both addresses", func() bool { return len(r.inEtcd("/varve/stores/")) == 2 })
-	running := []string{"a", "b", "c", "x"}
-	for i, edit := range []func(*server.Config){func(*server.Config) {}, moved} {
+	r.startTogether("y", "z")
+	eventually(t, "etcd has all three addresses", func() bool { return len(r.inEtcd("/varve/stores/")) == 3 })
+	running := []string{"a", "b", "c", "y", "z"}
+	for i, address := range []string{"", "y", "z"} {
 		for _, name := range running { // they lose power
 			r.store.SetOutage(name, simstore.Refuse)
 			r.nodes[name].inbound.Cut()
@@ -257,9 +292,18 @@ func TestEveryAddressThatHasServedCanRestartTheCluster(t *testing.T) {
 		}
 		name := fmt.Sprint("again", i)
 		running = []string{name}
-		r.edit = edit
-		if err := r.start(name, "secret"); err != nil {
-			t.Fatal(err)
+		if r.edit = nil; address != "" { // or else it is that of the first nodes
+			r.edit = func(cfg *server.Config) { cfg.Bucket = at{cfg.Bucket, address, nil} }
+		}
+		outcome := make(chan error, 1)
+		go func() { outcome <- r.start(name, "secret") }()
+		select {
+		case err := <-outcome:
+			if err != nil {
+				t.Fatal(err)
+			}
+		case <-time.After(20 * failureTimeout):
+			t.Fatalf("a node waits for silent members, though one has served by its address, %q", address)
 		}
 		reader := r.dial(name, "root@/")
 		eventually(t, "it serves", func() bool { return reader.run("select * from d.t") == "(1 10)" })
