@@ -292,7 +292,8 @@ func TestEveryAddressThatHasServedCanRestartTheCluster(t *testing.T) {
 		}
 		name := fmt.Sprint("again", i)
 		running = []string{name}
-		if r.edit = nil; address != "" { // or else it is that of the first nodes
+		r.edit = nil
+		if address != "" { // or else it is that of the first nodes
 			r.edit = func(cfg *server.Config) { cfg.Bucket = at{cfg.Bucket, address, nil} }
 		}
 		outcome := make(chan error, 1)
