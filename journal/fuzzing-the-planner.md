@@ -134,3 +134,19 @@ But the patterns asked only what a case looked like. Any answer of ours to such 
 
 Each fault can be avoided without changing the right answer: drop the numbers that no year can equal, or make the column virtual. So MariaDB is now asked again in
 those words, and the case is excused only if it then gives exactly our answer. The four older excuses are still patterns.
+
+## The judge passes only the statements that it has seen
+
+When `POINT` and `ST_DISTANCE_SPHERE` stopped needing `SUPER`, the generator began to draw them, which changed the statements of every seed. Seven of about 65 seeds then failed.
+We left both functions out again, as no column is a geometry. That restores the old statements, and does nothing about these disagreements, which new seeds will meet.
+
+| shrunken case | Varve | MySQL 8.4 |
+|---|---|---|
+| A NULL, or a row of NULLs, `NOT IN` an empty `INTERSECT` (two seeds) | true | not true |
+| A date `NOT IN` (a NULL `EXCEPT` a NULL) | true | not true |
+| `DELETE ... ORDER BY` a column of JSON arrays, with `LIMIT` | sorts by their contents | does not |
+| `SELECT DISTINCT` of a window's `MAX` of one JSON constant | one row | two |
+| A correlated subquery that uses the `COUNT(DISTINCT)` of no rows | its value | NULL |
+| `y IN (1)` on a derived `ROLLUP` of the `YEAR` 2001 | a row | none |
+
+By our reading of SQL, Varve is right in all but the last, which is not settled. The judge knows only the row of NULLs.
