@@ -6,7 +6,7 @@ Older pages use [the names that things had then](layout.md#old-names).
 
 | | |
 |---|---|
-| the goal | [the main job and its target](main-job.md), [the baseline](baseline.md), [scale](scale.md), [terabytes on a small disk](terabytes.md), [throughput](throughput.md), [the tail](tail.md), [bulk loads](bulk-loads.md), [direct plans](direct-plans.md), [measurements up to 0.2.0](measurements-to-0.2.0.md), [the cost of a point statement](point-statements.md), [the engine's share](engine-cpu.md), [the cost of forwarding](cost-of-forwarding.md), [many cores](many-cores.md) |
+| the goal | [the main job and its target](main-job.md), [the baseline](baseline.md), [scale](scale.md), [terabytes on a small disk](terabytes.md), [throughput](throughput.md), [the tail](tail.md), [bulk loads](bulk-loads.md), [direct plans](direct-plans.md), [measurements up to 0.2.0](measurements-to-0.2.0.md), [the cost of a point statement](point-statements.md), [the engine's share](engine-cpu.md), [the cost of forwarding](cost-of-forwarding.md), [many cores](many-cores.md), [each target, met or missed](targets.md) |
 | the store | [eventual consistency](eventual-consistency.md), [the store client](store-client.md), [raced reads](raced-reads.md), [a full link](full-link.md), [the simulated store](simulated-store.md), [stores as they really behave](stores-as-they-really-behave.md), [GCS and Azure](gcs-and-azure.md) |
 | committing | [the log](log.md), [its pace](log-pace.md), [the pace as a budget](pace-as-a-budget.md), [the shared log](shared-log.md), [fencing and the lease](fencing.md), [concurrency control](concurrency-control.md), [admission](admission.md), [load shedding](load-shedding.md), [statement replay](statement-replay.md), [pipelined hot rows](pipelined-hot-rows.md), [predicted writes](predicted-writes.md), [the bound on a hot row](hot-row-bound.md), [held replies and guards](held-replies-and-guards.md), [increments](increments.md), [dating commits ahead](dating-commits-ahead.md), [raced commits](raced-commits.md), [busy databases in one log](busy-databases-in-one-log.md), [digests of a dead log](log-digests.md), [queues at store-bound rows](queues-at-store-bound-rows.md) |
 | pages | [delta pages](delta-pages.md), [page and pack sizes](page-and-pack-sizes.md), [corrupt pages](corruption.md), [large values](large-values.md), [the caches](cache.md), [caching rows and filters](scattered-rows.md), [warming a cold cache](warm-up.md), [one budget for the cache](cache-budget.md), [bundles](bundles.md), [upkeep at terabytes](upkeep.md) |

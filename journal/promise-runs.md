@@ -432,3 +432,9 @@ In the flooded run, service took 15 s to return after the system database was mo
 | Two reproductions of freezes left the unfixable ones | They have only moved. Their old forms still fail, and both are known issues. |
 | The test of nodes that start together | Its successor restarts by each address in turn, and no longer stages the race. No address is erased any more. |
 | The promises | None is weaker. 69 gains a comparison, and says what that can miss. |
+
+## A node that could not start on a starved Azurite
+
+`make promises-azure` failed once at 517ec912, on a machine with a load of 120, while other tests shared its four cores. No data was lost and no answer was wrong, but "service returns by itself" was broken.
+The killed node took 172 s to serve again, against a limit of 150. Its log says that the store did not answer its start-up probe in time. The other two nodes served meanwhile, and also reported a silent store.
+We did not find why the probe kept failing where they got through. Its deadline may be too short for a slow store. The test is unchanged.
