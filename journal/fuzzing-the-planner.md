@@ -137,8 +137,8 @@ those words, and the case is excused only if it then gives exactly our answer. T
 
 ## The judge passes only the statements that it has seen
 
-When `POINT` and `ST_DISTANCE_SPHERE` stopped needing `SUPER`, the generator began to draw them, which changed the statements of every seed. Seven of about 65 seeds then failed.
-We left both functions out again, as no column is a geometry. That restores the old statements, and does nothing about these disagreements, which new seeds will meet.
+The passes to skip are drawn with the same dice as the statements, so adding `index-ranking` changed the statements of every seed. Seven of about 65 seeds then failed. We first blamed two spatial functions, wrongly.
+That pass is now left out of the draw, as no statement has a `MATCH`. That restores the old statements, and does nothing about these disagreements, which new seeds will meet.
 
 | shrunken case | Varve | MySQL 8.4 |
 |---|---|---|

@@ -171,8 +171,7 @@ var functions = func() (all []*expr.Function) {
 	for _, group := range expr.Table() {
 		all = append(all, filter(group.Functions, func(f *expr.Function) bool {
 			hasOwnSyntax := f.Name == "trim" || f.Name == "get_format"
-			isSpatial := f.Name == "point" || f.Name == "st_distance_sphere" // no column is a geometry
-			return !hasOwnSyntax && !isSpatial && f.Traits&(expr.Varies|expr.ReadsSession|expr.ActsAsSession) == 0 && f.Operands != "[x*" && group.Title != "Information"
+			return !hasOwnSyntax && f.Traits&(expr.Varies|expr.ReadsSession|expr.ActsAsSession) == 0 && f.Operands != "[x*" && group.Title != "Information"
 		})...)
 	}
 	return all

@@ -134,6 +134,7 @@ func (r *trial) commit(st statement) {
 
 func (r *trial) somePasses() []string {
 	names := each(optimize.Passes, func(p optimize.Pass) string { return p.Name })
+	names = filter(names, func(name string) bool { return name != "index-ranking" }) // no statement has a MATCH
 	if r.oneIn(3) {
 		return some(r.dice, r.between(1, len(names)/2), names)
 	}
