@@ -34,6 +34,9 @@ func (d *Database) SetRoutine(ctx *sql.Context, of parse.Object, name string, r 
 
 // RequireNewSyntax comes before text is stored that release 0.2.0 could not parse.
 func (d *Database) RequireNewSyntax(what string) error {
+	if d.m == nil { // it holds a temporary table, which is never stored
+		return nil
+	}
 	return d.m.DB().ClusterVersion().Require(version.Release030, what)
 }
 
