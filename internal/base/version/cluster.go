@@ -9,8 +9,10 @@ const (
 	Initial Cluster = 1
 	// Release020 is the last of the 55 that release 0.2.0 added.
 	Release020 Cluster = 56
-	// Release030 is every stored format and message that release 0.3.0 adds.
+	// Release030 is every stored format and message that release 0.3.0 added.
 	Release030 Cluster = 57
+	// Release040 is every stored format and message that release 0.4.0 adds.
+	Release040 Cluster = 58
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	// no peer. So no client is served below it, and neither SQL nor a message needs a gate for anything older.
 	OldestServed = Release020
 	// Latest is this build's.
-	Latest = Release030
+	Latest = Release040
 )
 
 // Changes is what finalising Latest turns on, for "varve upgrade" to list.
