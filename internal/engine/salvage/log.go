@@ -84,7 +84,7 @@ func (s *search) follow(ctx context.Context, g wal.Group) error {
 	if err != nil {
 		return err
 	}
-	s.Tail = append(s.Tail, g)
+	before := s.Last
 	for _, r := range records[s.Last.Seq+1-g.First:] {
 		if s.arrived = r.Time > s.At; !s.arrived {
 			err = s.examine(ctx, r)
@@ -93,6 +93,9 @@ func (s *search) follow(ctx context.Context, g wal.Group) error {
 			break
 		}
 		s.Last = r.Commit
+	}
+	if s.Last != before {
+		s.Tail = append(s.Tail, g)
 	}
 	return err
 }
@@ -128,7 +131,8 @@ func (s *search) followRemnants(ctx context.Context, after base.ObjectID) error 
 	groups, err := s.segments(ctx)
 	var archives []base.ObjectID
 	for id, name := range s.listed.All {
-		if id.Compare(after) > 0 && id.Epoch <= s.Newest.Epoch && name == s.log.Lineage.Archive(id) {
+		// An ancestor's log goes on past the fork, so only the timeline can say which of its archives are shared.
+		if id.Compare(after) > 0 && id.Epoch <= s.Newest.Epoch && s.log.Lineage.Owner(id) == s.DB && name == s.log.Lineage.Archive(id) {
 			archives = append(archives, id)
 		}
 	}
@@ -143,15 +147,23 @@ func (s *search) followRemnants(ctx context.Context, after base.ObjectID) error 
 			break
 		}
 	}
+	s.notice(groups, "no segment or archive with it is there")
+	if err == nil && !s.arrived {
+		err = s.noticeUnnamedLogs(ctx)
+	}
+	return err
+}
+
+// notice records that some commits exist. If they are beyond Last, and nothing else explains that, the obstacle does.
+func (s *search) notice(groups map[base.Seq]wal.Group, obstacle string) {
 	for _, g := range groups {
-		if g.Last().Seq > s.Known.Seq {
+		if g.Last().Seq > s.Known.Seq && g.Last().Time > s.Last.Time {
 			s.Known = g.Last()
 		}
 	}
 	if s.goesOn() && s.Known.Seq > s.Last.Seq {
-		s.Obstacle = "no segment or archive with it is there"
+		s.Obstacle = obstacle
 	}
-	return err
 }
 
 // groupWith finds the group that has a record. That is the group's first, unless a checkpoint ends within the group.

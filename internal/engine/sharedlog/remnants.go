@@ -24,12 +24,21 @@ func Remnants(ctx context.Context, store *objstore.Client, db base.DatabaseID, s
 			break
 		}
 	}
+	return l.remnants(ctx, slots, func(m wal.Member) bool { return m == member })
+}
+
+// Traces is Remnants for all of a database's stays in a log, of which there may be none.
+func Traces(ctx context.Context, store *objstore.Client, db, id base.DatabaseID) (map[base.Seq]wal.Group, error) {
+	return log{id: id, store: store}.remnants(ctx, wal.Epoch{Number: layout.SharedEpoch}, func(m wal.Member) bool { return m.DB == db })
+}
+
+func (l log) remnants(ctx context.Context, slots wal.Epoch, wanted func(wal.Member) bool) (map[base.Seq]wal.Group, error) {
 	shared, err := l.slots().Remnants(ctx, slots)
 	groups := make(map[base.Seq]wal.Group)
 	for _, g := range shared {
 		parts, _ := wal.DecodeParts(g) // what cannot be read leaves a gap
 		for _, p := range parts {
-			if p.Member == member {
+			if wanted(p.Member) {
 				groups[p.Group.First] = p.Group
 			}
 		}

@@ -324,3 +324,54 @@ func TestAnEarlierManifestStandsInForOneWithNoWholeCheckpoint(t *testing.T) {
 		w.salvage(replicated, time.Since(began))
 	})
 }
+
+func TestASalvagedCopyHasNoneOfItsSourcesLaterCommits(t *testing.T) {
+	for variant := range 6 {
+		simulate(t, 1, simstore.Quick(), func(w *world) {
+			w.age(10*time.Minute, func() {})
+			id, fork := base.NewDatabaseID(), w.now()
+			var err error
+			if variant%2 == 0 {
+				_, err = w.owner.db.Branch(w.owner.ctx, id)
+			}
+			for range 3 {
+				w.commit(kv.Write{Key: []byte("the source's"), Value: kv.NewValue(nil)})
+			}
+			if variant%2 == 1 {
+				_, err = w.owner.db.Restore(w.owner.ctx, id, fork.Time, time.Hour, func(_, _ uint64) {})
+			}
+			w.judge("copying", err)
+			w.backUp(0) // which archives them
+			w.id, w.states = id, w.states[:fork.Seq+1]
+			w.failOver(0)
+			for range variant / 2 {
+				w.commit(kv.Write{Key: []byte("the copy's"), Value: kv.NewValue(nil)})
+			}
+			w.salvage(w.replicate(w.atHome, 0, true), 0)
+		})
+	}
+}
+
+func TestCommitsThatOvertakeTheManifestOfTheirLogAreReported(t *testing.T) {
+	for _, shares := range []bool{false, true} {
+		for _, wait := range []time.Duration{0, 5 * time.Minute} { // in which archives replace the segments
+			simulate(t, 1, simstore.Quick(), func(w *world) {
+				w.age(10*time.Minute, func() {})
+				w.sharesLogs = shares
+				began := time.Now()
+				w.failOver(0)
+				for range 20 {
+					w.commit(kv.Write{Key: []byte("late"), Value: kv.NewValue(nil)})
+				}
+				time.Sleep(wait)
+				replicated := w.replicate(w.atHome, 0, true)
+				for _, e := range w.atHome.past() {
+					if !e.at.Before(began) && strings.Contains(e.name, "/manifest/") {
+						replicated.Delete(w.owner.ctx, []string{e.name})
+					}
+				}
+				w.salvage(replicated, time.Since(began))
+			})
+		}
+	}
+}

@@ -22,6 +22,8 @@ type state struct {
 	base.Commit
 	rows  rows
 	acked time.Time
+	// switches says that the commit has put ingested keys to use.
+	switches bool
 }
 
 type model struct {
@@ -77,7 +79,7 @@ func read(ctx context.Context, d *db.DB) (rows, error) {
 func (w *world) commit(write kv.Write, ingested ...kv.Write) {
 	ctx, d := w.owner.ctx, w.owner.db
 	c, err := d.Commit(ctx, kv.Batch{Writes: []kv.Write{write}})
-	next := state{c, maps.Clone(w.now().rows), time.Now()}
+	next := state{c, maps.Clone(w.now().rows), time.Now(), len(ingested) > 0}
 	for _, write := range append(ingested, write) {
 		delete(next.rows, string(write.Key))
 		if err == nil && write.Value != nil {

@@ -184,6 +184,9 @@ func (w *world) salvage(replicated objstore.Bucket, delay time.Duration) {
 	found, err := salvage.Find(m.ctx, salvage.Search{Store: otherStore(m.env).Whole, Cache: m.env.Cache, DB: w.id, At: backup.End, Switches: switches})
 	if !w.judge("salvaging", err) {
 		return
+	} else if found.Last.Seq > w.now().Seq {
+		w.fail("wrong state: salvaged up to %v, though the last commit is %v", found.Last, w.now().Commit)
+		return
 	}
 	from := db.Recovery{Origin: manifest.Origin{Replica: true}, From: found.Newest, At: backup.End, Route: &found.Route, Tail: found.Tail}
 	last, err := db.Recover(m.ctx, m.env, r.id, from, sizes)
@@ -191,13 +194,27 @@ func (w *world) salvage(replicated objstore.Bucket, delay time.Duration) {
 		w.fail("wrong state: salvaged up to %v, but reported %v", last, found.Last)
 	}
 	lost := w.states[found.Last.Seq+1:]
-	if len(lost) > 0 && !lost[0].acked.After(settled) && !strings.Contains(found.Obstacle, "schema") && !w.inTransit(r.origin, lost[0].Commit) {
+	if len(lost) > 0 && w.isStoredBy(lost[0], settled) && !w.inTransit(r.origin, lost[0].Commit) {
 		w.fail("lost: commit %d had been replicated whole, but %q", lost[0].Seq, found.Obstacle)
+	}
+	for _, s := range lost {
+		if (s.Seq > found.Known.Seq || found.Obstacle == "") && w.holdsRecord(r.origin, s.Commit) {
+			w.fail("unreported: commit %d had been replicated, but the last known is %d", s.Seq, found.Known.Seq)
+		}
 	}
 	w.count("salvages: "+strings.Join(strings.Fields(found.Obstacle + " nothing lost")[:2], " "), 1)
 	if !w.failed() {
 		w.finish(r, 0)
 	}
+}
+
+// isStoredBy reports whether the source had stored all that a salvage needs for a commit. For one that
+// puts ingested keys to use, that includes a manifest which has archived it, and so shows what had been ingested.
+func (w *world) isStoredBy(s state, by time.Time) bool {
+	return !s.acked.After(by) && (!s.switches || slices.ContainsFunc(w.atHome.past(), func(e event) bool {
+		m, err := manifest.Decode(e.data)
+		return err == nil && m.DB == w.id && m.Archived.Seq >= s.Seq && !e.at.After(by)
+	}))
 }
 
 // inTransit reports whether the deletion of a commit's segments has overtaken its archive, which is then only at the source.

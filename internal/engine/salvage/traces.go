@@ -1,0 +1,79 @@
+package salvage
+
+import (
+	"context"
+	"strings"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/sharedlog"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// noticeUnnamedLogs looks for commits that have overtaken the manifest which names their log. It does not
+// follow them: that manifest also says where the log before them ends, and what has been given up.
+func (s *search) noticeUnnamedLogs(ctx context.Context) error {
+	const obstacle = "the manifest that names its log is missing"
+	var newest base.ObjectID
+	for id, name := range s.listed.All {
+		if id.Epoch > s.Newest.Epoch && id.Compare(newest) > 0 && name == s.log.Lineage.Archive(id) {
+			newest = id
+		}
+	}
+	if archived := map[base.Seq]wal.Group{}; newest != (base.ObjectID{}) {
+		if _, err := s.addArchive(ctx, newest, archived); err != nil {
+			return err
+		}
+		s.notice(archived, obstacle)
+	}
+	epochs, shared, err := s.logsWithSegments(ctx)
+	if err != nil {
+		return err
+	}
+	for epoch := range epochs {
+		groups, err := s.log.Remnants(ctx, wal.Epoch{Number: epoch})
+		if err != nil {
+			return err
+		}
+		s.notice(groups, obstacle)
+	}
+	for log := range shared {
+		groups, err := sharedlog.Traces(ctx, s.Store, s.DB, log)
+		if err != nil {
+			return err
+		}
+		s.notice(groups, obstacle)
+	}
+	return nil
+}
+
+// logsWithSegments lists the shared logs, and those of the database's epochs that the newest manifest may not know of.
+func (s *search) logsWithSegments(ctx context.Context) (epochs map[base.Epoch]bool, shared map[base.DatabaseID]bool, _ error) {
+	epochs, shared = map[base.Epoch]bool{}, map[base.DatabaseID]bool{}
+	err := s.Store.Walk(ctx, layout.LogPrefix(s.DB), func(page []objstore.Entry) (string, error) {
+		for _, entry := range page {
+			epoch, _, ok := layout.ParseSlot(s.DB, entry.Name)
+			if ok && !wal.LooksSealed(entry) && epoch >= s.Newest.Epoch && s.Newest.Find(epoch, wal.Stay{}) == nil {
+				epochs[epoch] = true
+			}
+		}
+		return max(page[len(page)-1].Name, layout.EpochPrefix(s.DB, max(s.Newest.Epoch, 1))), nil
+	})
+	if err != nil || s.DB == base.SystemDatabase { // which shares no log
+		return epochs, nil, err
+	}
+	return epochs, shared, s.Store.Walk(ctx, layout.SharedLogs, func(page []objstore.Entry) (after string, _ error) {
+		for _, entry := range page {
+			after = entry.Name
+			log, ok := layout.ParseSharedLog(entry.Name)
+			slots := layout.EpochPrefix(log, layout.SharedEpoch)
+			if ok && strings.HasPrefix(entry.Name, layout.LogManifestPrefix(log)) {
+				after = slots
+			} else if ok && strings.HasPrefix(entry.Name, slots) && !wal.LooksSealed(entry) {
+				shared[log] = true
+			}
+		}
+		return after, nil
+	})
+}
