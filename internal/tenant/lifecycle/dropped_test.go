@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -102,5 +103,26 @@ func TestAnExpiredDatabaseWithACopyIsLeftInPeace(t *testing.T) {
 		if left := r.state().Tombstones(); len(left) > 0 {
 			r.t.Errorf("the tombstones are %v", left)
 		}
+	})
+}
+
+func TestAnEarlierTenantNeverStandsInForOneThatHasExpired(t *testing.T) {
+	run(t, func(r *rig) {
+		first := r.create("trial").ID()
+		r.drop("trial")
+		r.create("trial")
+		r.must(r.Rename(r.ctx, "trial", "", "paying", false)) // which is no drop
+		if d, _ := r.state().Find("trial"); d.ID != first {
+			t.Errorf("the last to be dropped is %v", d)
+		}
+		r.create("trial")
+		r.must(r.SetRetention(r.ctx, "trial", retention/100))
+		r.drop("trial")
+		for range 10 { // as its tombstone goes through its stages, and once that is gone
+			time.Sleep(retention / 70)
+			r.refused(second(r.Undrop(r.ctx, "trial", "")), lifecycle.ErrNotFound)
+			r.refused(second(r.Branch(r.ctx, "trial", "copy")), lifecycle.ErrNotFound)
+		}
+		r.must(second(r.Undrop(r.ctx, first.String(), "")))
 	})
 }

@@ -104,12 +104,12 @@ func (s *Manager) Rename(ctx context.Context, from, id, to string, replace bool)
 	})
 }
 
-// inheritRetention gives a database the retention of the one that it replaces, unless it has one of its own.
-// It inherits a shorter one only if it has just been imported, and so has no history to lose.
+// inheritRetention gives a database the retention of the one that it replaces, if that is longer. It inherits
+// a shorter one only if it has none of its own and has just been imported, and so has no history to lose.
 func (s *Manager) inheritRetention(state *system.State, old, heir base.DatabaseID, imported bool) (expect, configure map[base.DatabaseID]system.Settings) {
 	settings := state.Settings(heir)
-	if imported || state.Retention(old, s.Retention) > state.Retention(heir, s.Retention) {
-		settings.Retention = cmp.Or(settings.Retention, state.Settings(old).Retention)
+	if imported && settings.Retention == 0 || state.Retention(old, s.Retention) > state.Retention(heir, s.Retention) {
+		settings.Retention = state.Settings(old).Retention
 	}
 	return map[base.DatabaseID]system.Settings{old: state.Settings(old), heir: state.Settings(heir)}, map[base.DatabaseID]system.Settings{heir: settings}
 }

@@ -102,5 +102,13 @@ func TestAReplacementInheritsTheRetention(t *testing.T) {
 		old, _ := r.state().Lookup("old")
 		r.must(r.Rename(r.ctx, "old", old.ID.String(), "shop", true))
 		expect(retention)
+
+		for _, raised := range []time.Duration{3 * retention, 0} { // after a copy has inherited a shorter one
+			r.must(r.SetRetention(r.ctx, "shop", retention/2))
+			r.must(second(r.Branch(r.ctx, "shop", "copy")))
+			r.must(r.SetRetention(r.ctx, "shop", raised))
+			r.must(r.Rename(r.ctx, "copy", "", "shop", true))
+			expect(max(raised, retention))
+		}
 	})
 }

@@ -20,11 +20,17 @@ func (s *State) Find(name string) (Database, bool) {
 	return last.Database, ok
 }
 
-// LastDropped returns the last of DroppedAs, passing over other spellings of a name.
+// LastDropped returns the database with an ID, or else the last that was dropped under a name in that very spelling,
+// if it can be brought back. An earlier one never stands in for one that has expired: it may be another tenant's.
 func (s *State) LastDropped(name string) (Tombstone, bool) {
-	for _, t := range slices.Backward(s.DroppedAs(name)) {
-		if t.Name == name || t.ID.String() == name {
-			return t, true
+	if d, isID := s.WithID(name); isID {
+		t, _ := s.Tombstone(d.ID)
+		return t, s.IsDropped(d.ID)
+	}
+	for _, f := range slices.Backward(s.formersOf(name)) {
+		_, named := s.Named(f.ID)
+		if t, buried := s.Tombstone(f.ID); f.Name == name && !named && (!buried || t.Name == name) {
+			return t, s.IsDropped(f.ID)
 		}
 	}
 	return Tombstone{}, false
