@@ -14,8 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/lab/localcluster"
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 var writeRelease = flag.String("write-release", "", "`name` of a bucket to add to testdata/releases")
@@ -136,7 +138,7 @@ func unzipped(t *testing.T, path string) (dir string) {
 // TestEveryReleasesBucketMigratesWhole follows docs/upgrading.md. Never replace a bucket to make it pass: users have buckets like it.
 func TestEveryReleasesBucketMigratesWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"5d68489", "9286bba", "0a20bc70"} {
+	for _, release := range []string{"5d68489", "9286bba", "0a20bc70", "800e9b95"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			dir := unzipped(t, "testdata/releases/"+release+".zip")
@@ -146,7 +148,7 @@ func TestEveryReleasesBucketMigratesWhole(t *testing.T) {
 			must(t, json.Unmarshal(text, &record))
 			store := filepath.Join(dir, "store")
 
-			if release != "0a20bc70" {
+			if release == "5d68489" || release == "9286bba" {
 				expectMigrationAskedFor(t, store)
 			}
 			r, node := serveBucket(t, store, thisBuild, "--migrate")
@@ -182,11 +184,17 @@ func expectMigrationAskedFor(t *testing.T, store string) {
 	}
 }
 
-// upgradeWhole runs varve upgrade, which must leave itself nothing to do.
+// upgradeWhole runs varve upgrade, which must leave itself nothing to do. It outwaits an older node that was killed.
 func upgradeWhole(t *testing.T, r *localcluster.Rig, node *localcluster.Node) {
 	t.Helper()
-	if out, err := r.Command("admin", "upgrade", "--yes", "--server", node.MySQL).CombinedOutput(); err != nil {
-		t.Fatalf("varve upgrade: %v: %s", err, out)
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		mayRefuse := time.Since(began) <= system.CopyLife
+		out, err := r.Command("admin", "upgrade", "--yes", "--server", node.MySQL).CombinedOutput()
+		if err == nil {
+			break
+		} else if !mayRefuse || !strings.Contains(string(out), version.ErrOlderNode.Error()) {
+			t.Fatalf("varve upgrade: %v: %s", err, out)
+		}
 	}
 	out, err := r.Command("admin", "upgrade", "--dry-run", "--server", node.MySQL).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "No table or stored expression is affected") {

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -8,13 +9,10 @@ import (
 )
 
 func TestUpgradeComesBeforeTemporaryTablesLocksAndSecondPasswords(t *testing.T) {
-	needPreviousRelease(t)
-	c := newCluster(t)
-	c.rig.UseBuild(names[0], *previous)
-	c.start(names[0])
-	c.start(names[1])
-	address := c.members[names[1]].mysql
-	execute(t, clustertest.Connect(t, address, ""), "CREATE USER app IDENTIFIED BY 'a'; CREATE DATABASE shop; CALL varve.move('shop', '"+names[1]+"')")
+	t.Parallel()
+	_, node := serveBucket(t, filepath.Join(unzipped(t, "testdata/releases/0a20bc70.zip"), "store"), thisBuild)
+	address := node.MySQL
+	execute(t, clustertest.Connect(t, address, ""), "CREATE USER app IDENTIFIED BY 'a'; CREATE DATABASE shop")
 	for _, statement := range []string{
 		"CREATE TEMPORARY TABLE shop.x (id INT)", "CREATE USER other ACCOUNT LOCK", "ALTER USER app ACCOUNT LOCK",
 		"ALTER USER app IDENTIFIED BY 'b' RETAIN CURRENT PASSWORD",

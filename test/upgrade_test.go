@@ -229,19 +229,18 @@ func TestUpgradeLeavesAStoreThatThePreviousReleaseRefusesAlone(t *testing.T) {
 }
 
 // A cluster of the previous release may still be serving an older store, if it has never been finalised.
-func TestUpgradeJoinsNoClusterThatWasNeverFinalised(t *testing.T) {
+func TestUpgradeRollsAClusterThatWasNeverFinalised(t *testing.T) {
 	needPreviousRelease(t)
 	c := newCluster(t)
-	store := "file://" + filepath.Join(unzipped(t, "testdata/releases/9286bba.zip"), "store")
-	c.flags = []string{"--store", store}
+	c.flags = []string{"--store", "file://" + filepath.Join(unzipped(t, "testdata/releases/0a20bc70.zip"), "store")}
 	c.rig.UseBuild(names[0], *previous)
 	c.start(names[0])
-	_, err := c.rig.StartNode(t.Context(), "early", append(c.etcd.Join("early"), "--memory", "1GiB", "--store", store)...)
-	if err == nil || !strings.Contains(err.Error(), `"varve upgrade"`) {
-		t.Errorf("this build joined, with %v", err)
-	}
-	_, err = c.varve(names[0], "upgrade", "--yes")
-	c.must(err)
 	c.start(names[1])
 	expectOldAccountsWork(t, c.members[names[1]].mysql)
+	c.expectFailure(names[0], "upgrade", "--yes")
+	c.members[names[0]].Stop()
+	_, err := c.varve(names[1], "upgrade", "--yes")
+	c.must(err)
+	expectOldAccountsWork(t, c.members[names[1]].mysql)
+	expectOldGrantsWrite(t, c.members[names[1]].mysql)
 }

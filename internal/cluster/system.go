@@ -16,8 +16,6 @@ import (
 
 const (
 	readSystem rpc.Method[system.Position, *system.Delta] = "system.read/2"
-	// readWhole takes its place when either node is of release 0.2.0.
-	readWhole rpc.Method[system.Version, *system.Whole] = "system.read/1"
 	// applySystem answers false for system.ErrStale.
 	applySystem rpc.Method[system.Change, bool]          = "system.apply/2"
 	putBarrier  rpc.Method[base.DatabaseID, txn.Barrier] = "system.mark/1"
@@ -63,15 +61,10 @@ func (s sharedSystem) extend(ctx context.Context, held system.Version) error {
 func (s sharedSystem) Read(ctx context.Context, from system.Position) (delta *system.Delta, err error) {
 	c := s.c
 	err = c.Peers.Chase(ctx, c.self, func(at rpc.ID) (err error) {
-		switch {
-		case at == c.self:
+		if at == c.self {
 			delta, err = c.readSystem(ctx, c.self, from)
-		case at.Supports(version.Release030):
+		} else {
 			delta, err = readSystem.Call(ctx, c.Peers, at, from)
-		default:
-			var whole *system.Whole
-			whole, err = readWhole.Call(ctx, c.Peers, at, from.Complete())
-			delta = whole.Delta()
 		}
 		if err == nil {
 			s.lastRead.Store(at)
@@ -137,9 +130,6 @@ func ownerHasLeft(err error) bool {
 
 func (c *Cluster) serveSystem() {
 	readSystem.Serve(c.Peers, c.readSystem)
-	readWhole.Serve(c.Peers, func(ctx context.Context, reader rpc.ID, since system.Version) (*system.Whole, error) {
-		return c.invalidator.ReadWhole(ctx, system.Reader(reader), since)
-	})
 	extendSystem.Serve(c.Peers, func(ctx context.Context, reader rpc.ID, held system.Version) (struct{}, error) {
 		return struct{}{}, c.invalidator.Extend(ctx, system.Reader(reader), held)
 	})

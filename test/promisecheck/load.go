@@ -191,8 +191,8 @@ func (w *worker) read(q string, args ...any) error {
 			observe("intact images", fmt.Sprint(w.db, " read ", w.e.ID), fmt.Sprintf("%x", md5.Sum([]byte(r[3]))), fmt.Sprintf("%x", md5.Sum(image(num(r[2])))))
 		}
 	}
-	if *older == "" && !slices.ContainsFunc(w.e.Steps, func(s Step) bool { return mayLock.MatchString(s.SQL) }) {
-		w.e.Plain = len(w.e.Reads) // which release 0.2.0 pipelined too
+	if !slices.ContainsFunc(w.e.Steps, func(s Step) bool { return mayLock.MatchString(s.SQL) }) {
+		w.e.Plain = len(w.e.Reads)
 	}
 	return err
 }

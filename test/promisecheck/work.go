@@ -62,10 +62,8 @@ func startWork() {
 		w.db = work // for the record only: the session has no current database, so its lock is global
 		w.locked("work.by_global", globalK, "SELECT GET_LOCK('g', 5)", "SELECT RELEASE_LOCK('g')")
 	})
-	if *older == "" { // release 0.2.0 kept the names of each database apart
-		spawn(1, "main", 100*ms, (*worker).rival)
-		spawn(1, "piped", 100*ms, (*worker).rival)
-	}
+	spawn(1, "main", 100*ms, (*worker).rival)
+	spawn(1, "piped", 100*ms, (*worker).rival)
 	spawn(2, "main", 1000*ms, (*worker).lockedReader)
 	spawn(1, "main", 300*ms, (*worker).preparedElsewhere)
 	spawn(1, "", 6000*ms, (*worker).replace)

@@ -18,9 +18,11 @@ const (
 const (
 	// Oldest is that of the oldest store that opens, for ever. The system database keeps its formats.
 	Oldest = Initial
-	// OldestServed is the previous release's. A store below it is migrated first, and a node that lacks it is
-	// no peer. So no client is served below it, and neither SQL nor a message needs a gate for anything older.
+	// OldestServed is that of the oldest store at which clients are served. One below it is
+	// migrated first, so SQL needs no gate for anything older.
 	OldestServed = Release020
+	// Previous is the previous release's. A node that lacks it is no peer, so a message needs no gate for it.
+	Previous = Release030
 	// Latest is this build's.
 	Latest = Release040
 )

@@ -16,5 +16,6 @@ const (
 	// DecodedLiterals takes a literal of bytes for text in the set of the column beside it. It is the last of release 0.2.0.
 	DecodedLiterals int = 7
 	// LatestExpressions is this build's, and is stamped once Latest is finalised. Raise it in each release that changes an answer.
-	LatestExpressions int = 8
+	// Release 0.3.0 has 8.
+	LatestExpressions int = 9
 )

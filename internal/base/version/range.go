@@ -64,9 +64,9 @@ func (r Range) CheckServes(c Cluster) error {
 	return r.CheckStore(c)
 }
 
-// CheckPeer returns an ErrIncompatible unless there is a cluster version at which both builds can serve.
+// CheckPeer returns an ErrIncompatible if the peer is older than the previous release, or no cluster version suits both builds.
 func (r Range) CheckPeer(peer Range) error {
-	if max(r.Oldest, peer.Oldest) > min(r.Latest, peer.Latest) {
+	if peer.Latest < Previous || max(r.Oldest, peer.Oldest) > min(r.Latest, peer.Latest) {
 		return fmt.Errorf("%w: its build supports %v, and this one %v; "+
 			"a node joins only beside its own release or the one before, so stop the older nodes first: see docs/upgrading.md", ErrIncompatible, peer, r)
 	}

@@ -28,10 +28,19 @@ func TestRangesInNames(t *testing.T) {
 			t.Errorf("%s: %v, want %v", name, got, want)
 		}
 	}
-	r := Range{2, 4}
-	for c, fits := range map[Cluster]bool{1: false, 2: true, 4: true, 5: false} {
+	r := Range{Previous, Latest}
+	for c, fits := range map[Cluster]bool{Previous - 1: false, Previous: true, Latest: true, Latest + 1: false} {
 		if errors.Is(r.CheckServes(c), ErrIncompatible) == fits || errors.Is(r.CheckPeer(Range{c, c}), ErrIncompatible) == fits {
 			t.Errorf("%v with cluster version %d: fits should be %t", r, c, fits)
 		}
+	}
+}
+
+func TestAnEarlierReleasesStoreIsServedButItsNodeIsNoPeer(t *testing.T) {
+	if err := Supported.CheckServes(Release020); err != nil {
+		t.Error(err)
+	}
+	if err := Supported.CheckPeer(Range{Initial, Release020}); !errors.Is(err, ErrIncompatible) {
+		t.Errorf("a node of release 0.2.0 gives %v", err)
 	}
 }

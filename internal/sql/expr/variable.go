@@ -234,8 +234,6 @@ func IsSessionOnly(declared sql.SystemVariable) bool {
 type AccountVariables interface {
 	// AccountVariable returns nil for any other.
 	AccountVariable(ctx *sql.Context, name string) (any, error)
-	// ShownVariable returns nil, unless the client is to see another value of the session's than the one in force.
-	ShownVariable(name string) any
 }
 
 // SystemValue returns that of a system variable, given its name in lower case.
@@ -243,8 +241,6 @@ func SystemValue(ctx *sql.Context, name string, global bool) (any, error) {
 	if session, ok := ctx.Session.(AccountVariables); ok {
 		if v, err := session.AccountVariable(ctx, name); v != nil || err != nil {
 			return v, err
-		} else if v = session.ShownVariable(name); v != nil && !global {
-			return v, nil
 		}
 	}
 	if !global {

@@ -49,8 +49,8 @@ type Seat interface {
 }
 
 // Join makes the node one of a cluster. open returns the system database, or a *base.Elsewhere.
-func (n *Node) Join(peers *rpc.Network, open func(context.Context) (Seat, error), isPreviousRelease func(rpc.ID) bool) {
-	n.peers, n.open, n.isPreviousRelease = peers, open, isPreviousRelease
+func (n *Node) Join(peers *rpc.Network, open func(context.Context) (Seat, error)) {
+	n.peers, n.open = peers, open
 	n.delegations = map[string]*delegation{}
 	peers.HandleStreams(service, func(ctx context.Context, stream *rpc.Stream) {
 		var req request
@@ -75,13 +75,10 @@ func (n *Node) call(ctx context.Context, req request) (answer reply, err error) 
 		return n.registryOf(nil).answer(ctx, req), ctx.Err()
 	}
 	err = n.peers.Chase(ctx, n.peers.Self(), func(at rpc.ID) (err error) {
-		switch {
-		case at == n.peers.Self():
+		if at == n.peers.Self() {
 			answer, err = n.arbitrate(ctx, req)
-		case !n.isPreviousRelease(at):
+		} else {
 			answer, err = n.send(ctx, at, req)
-		default: // Release 0.2.0 has no arbiter. Until that is upgraded, only a lock's home keeps others out.
-			answer = newRegistry(0, nil).answer(ctx, req)
 		}
 		if _, moved := errors.AsType[*base.Elsewhere](err); err != nil && !moved {
 			return fmt.Errorf("%w: %v", rpc.ErrNotSent, err)

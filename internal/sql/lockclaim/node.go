@@ -22,9 +22,8 @@ var ErrDeadlock = errors.New("the name's holder waits for this session")
 
 // Node makes the claims of one node's sessions, and is at times the arbiter. The zero Node is outside any cluster.
 type Node struct {
-	peers             *rpc.Network
-	open              func(context.Context) (Seat, error)
-	isPreviousRelease func(rpc.ID) bool
+	peers *rpc.Network
+	open  func(context.Context) (Seat, error)
 
 	mu          sync.Mutex
 	seat        Seat

@@ -10,7 +10,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
@@ -50,7 +49,7 @@ func withRig(t *testing.T, test func(*rig)) {
 			return seat, nil
 		}
 		return nil, errors.New("no owner")
-	}, func(rpc.ID) bool { return false })
+	})
 	synctest.Test(t, func(t *testing.T) {
 		r.T, now = t, clock.Runtime().Now
 		defer time.Sleep(time.Minute) // for the node's goroutines to end

@@ -47,9 +47,9 @@ type Node struct {
 }
 
 // Serve lets other nodes, and the owner of the system database, pin this node's locks. It also has the node arbitrate claims.
-func (n *Node) Serve(names *system.Cache, isPreviousRelease func(rpc.ID) bool) {
+func (n *Node) Serve(names *system.Cache) {
 	n.Peers.HandleStreams(pinService, n.servePin)
-	n.claims.Join(n.Peers, n.openSeat, isPreviousRelease)
+	n.claims.Join(n.Peers, n.openSeat)
 	names.SetPinner(n.pinForChange)
 }
 

@@ -54,7 +54,7 @@ func (tx *txnManager) asksReadCommitted() bool {
 }
 
 func (tx *txnManager) wantsCurrent() bool {
-	return tx.asksReadCommitted() && tx.main != nil && !tx.run.replaying && !tx.main.keepsSnapshot && tx.mode != txnmode.ReadLocks && !tx.forgetsLosses()
+	return tx.asksReadCommitted() && tx.main != nil && !tx.run.replaying && !tx.main.keepsSnapshot && tx.mode != txnmode.ReadLocks
 }
 
 // expectCurrent comes before each statement, and each of a procedure's. checkCurrent follows it.

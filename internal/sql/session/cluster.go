@@ -54,12 +54,9 @@ func (e *Engine) servePeers() {
 	e.forwarded = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Inbound) forward.Session {
 		s := e.newSession(v.Client, Conn{ID: v.Connection, Account: v.Account, Address: v.Address, Close: v.Close, AwaitHangUp: v.AwaitHangUp, Overtaken: v.Overtaken, ReadFile: v.ReadFile}, v.Peer())
 		s.vars.ResetToDefaults()
-		if isPreviousRelease(v.Peer()) {
-			s.vars.ServePreviousRelease()
-		}
 		return s
 	})
-	e.locks.Serve(e.system, isPreviousRelease)
+	e.locks.Serve(e.system)
 	fetchOutline.ServeQuery(e.cluster.Peers, func(ctx context.Context, _ rpc.ID, request outlineRequest) (*storage.Outline, error) {
 		return e.outlineHere(system.WithStoreTimeout(ctx, request.StoreTimeout), request.Database)
 	})

@@ -20,11 +20,6 @@ import (
 // runRemotely runs a request on the node at the other end of the link.
 func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s, remote := r.local, &r.remote
-	if isPreviousRelease(remote.link.Peer()) {
-		if err := r.prepareForPreviousRelease(ctx, req); err != nil {
-			return nil, err
-		}
-	}
 	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
 	if (mayCommit || !r.inRemoteTransaction() && !remote.holdsLocks()) && remote.link.Broken() {
@@ -64,7 +59,7 @@ func (r *router) messageFor(req *request, lends bool) forward.Request {
 		message.State = new(s.export())
 		message.State.Flags &^= forward.Locking | forward.KeepsGlobalLocks // they speak of the sender, and a full node echoes the state
 		message.State.Flags = message.State.Flags.With(forward.LendsLocks, lends)
-	} else if count := s.GetLastQueryInfo().RowCount.Load(); count != r.remote.rowCount && !isPreviousRelease(r.remote.link.Peer()) {
+	} else if count := s.GetLastQueryInfo().RowCount.Load(); count != r.remote.rowCount {
 		message.RowCount = new(count) // the whole state would replace a transaction there
 	}
 	return message
@@ -107,9 +102,6 @@ func (r *router) takeReply(req *request, reply *forward.Reply) (*Result, error) 
 	r.remote.takeFlags(reply.State.Flags, s)
 	r.remote.stale, r.remote.rowCount = false, reply.State.RowCount
 	req.answered, req.Progress = true, reply.Progress
-	if isPreviousRelease(r.remote.link.Peer()) {
-		r.guessProvisional()
-	}
 	for _, warning := range slices.Backward(reply.Warnings) {
 		s.Warn(warning)
 	}

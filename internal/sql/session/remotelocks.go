@@ -71,9 +71,6 @@ func (r *router) releaseParkedLocks() {
 func (r *router) tell(link *forward.Link, op forward.Op, globalLocks []string) (reply forward.Reply, ok bool) {
 	request := forward.Request{Op: op, State: &forward.State{}}
 	request.State.SetGlobalLocks(globalLocks)
-	if isPreviousRelease(link.Peer()) {
-		return r.tellBySQL(link, request)
-	}
 	reply, err := link.Run(r.local.process.Context(), &request, forward.Client{})
 	return reply, err == nil && reply.Err == nil
 }

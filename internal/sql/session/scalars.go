@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -74,3 +75,6 @@ func lastCommitTime(a *expr.Arguments) any {
 	}
 	return nil
 }
+
+// IsUpgraded implements expr.Upgraded.
+func (s *Session) IsUpgraded() bool { return s.engine.system.Last().Active(version.Release030) }

@@ -49,7 +49,7 @@ func stampFor(t *catalog.Table, finalised bool) int {
 }
 
 // isFinalised reports whether the previous release is gone for good. It is false in a stand-in, which has no rows.
-func (d *Database) isFinalised() bool { return d.writesFormatsOf(version.Release030) }
+func (d *Database) isFinalised() bool { return d.writesFormatsOf(version.Latest) }
 
 func (d *Database) writesFormatsOf(v version.Cluster) bool {
 	return d.private != nil || d.m != nil && d.m.Source().Active(v)
@@ -100,8 +100,8 @@ func (l *layout) withoutForeignIndexes() (*layout, error) {
 // foreign indexes, so nothing may use those again: no query or foreign key reads them, and the rebuild replaces them.
 func (t *Table) repairLayout() (*layout, error) {
 	l := t.layout
-	// The previous release trusts those indexes in some tables of release 0.1.0, so until it is gone none may be neglected.
-	if l.def.Semantics > version.LatestExpressions || l.def.Semantics < version.OwnPlanner && l.indexVirtual && !t.db.isFinalised() {
+	// Release 0.2.0 trusts those indexes in some tables of release 0.1.0, so until it is gone none may be neglected.
+	if l.def.Semantics > version.LatestExpressions || l.def.Semantics < version.OwnPlanner && l.indexVirtual && !t.db.writesFormatsOf(version.Release030) {
 		return nil, errStale(t.Table)
 	}
 	return l.withoutForeignIndexes()

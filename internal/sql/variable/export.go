@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
@@ -51,7 +50,7 @@ type portable struct {
 	Type             string
 	Value            any
 	AsText           bool // Value is as a client would get it, except that a DECIMAL has all its places
-	ExactMode        bool // an sql_mode is not from release 0.2.0: see compat.go
+	ExactMode        bool // without it, release 0.3.0 may respell an sql_mode
 
 	Temporary bool // it is TemporaryTables, which needs version.Release030
 	Tables    []storage.TemporaryUpdate
@@ -185,9 +184,6 @@ func (s *Set) importOne(ctx context.Context, p portable) (err error) {
 		return nil
 	}
 	to := Value{v: p.Value}
-	if x == sqlModeName && !p.ExactMode && !s.ofPreviousRelease && p.Value == sqlmode.EarlierDefault {
-		to.v = sqlmode.Default
-	}
 	if !x.system {
 		to.t = typeNamed(p)
 	}

@@ -49,38 +49,13 @@ func newExportedSet(t *testing.T) *Set {
 }
 
 func TestAModeKeepsItsTextAndItsMeaningOnAnotherNode(t *testing.T) {
-	const chosen = "NO_ENGINE_SUBSTITUTION,STRICT_TRANS_TABLES"
-	for _, c := range []struct {
-		previousFront        bool
-		sent, shown, inForce string
-		exact                bool
-	}{
-		{false, chosen, chosen, chosen, true},
-		{false, sqlmode.EarlierDefault, sqlmode.EarlierDefault, sqlmode.EarlierDefault, true},
-		{false, chosen, chosen, chosen, false}, // its SET ran on an owner of release 0.2.0
-		{false, sqlmode.EarlierDefault, sqlmode.Default, sqlmode.Default, false},
-		{true, chosen, chosen, "ERROR_FOR_DIVISION_BY_ZERO," + chosen, false},
-		{true, sqlmode.EarlierDefault, sqlmode.EarlierDefault, sqlmode.Default, false},
-	} {
+	for _, mode := range []string{"NO_ENGINE_SUBSTITUTION,STRICT_TRANS_TABLES", sqlmode.EarlierDefault} {
 		s, sender := newExportedSet(t), newExportedSet(t)
-		if c.previousFront {
-			s.ServePreviousRelease()
-		}
-		sender.Put(sqlModeName, Value{v: c.sent})
+		sender.Put(sqlModeName, Value{v: mode})
 		p := sender.portable(sqlModeName)
-		p.ExactMode = p.ExactMode && c.exact
 		err := s.importOne(t.Context(), p)
-		if inForce, _ := s.GetSystem(s.ctx, "sql_mode"); err != nil || inForce != c.inForce || s.portable(sqlModeName).Value != c.shown {
-			t.Errorf("%+v: it is %v, and acts as %v (%v)", c, s.Get(sqlModeName).v, inForce, err)
+		if inForce, _ := s.GetSystem(s.ctx, "sql_mode"); err != nil || !p.ExactMode || inForce != mode || s.portable(sqlModeName).Value != mode {
+			t.Errorf("%s: it is %v, and acts as %v (%v)", mode, s.Get(sqlModeName).v, inForce, err)
 		}
-	}
-}
-
-func TestThePreviousReleaseIsSentEvenTheDefaultMode(t *testing.T) {
-	s := newExportedSet(t)
-	s.ExportAllNext()
-	s.ExportToPreviousRelease()
-	if !bytes.Contains(s.Export(), []byte(sqlmode.Default)) {
-		t.Error("it was not sent")
 	}
 }

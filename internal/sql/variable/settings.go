@@ -12,7 +12,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sequence"
-	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -108,10 +107,6 @@ func (s *Set) load() {
 	}
 	s.collation = s.base.GetCollation()
 	sqlMode, _ := s.sqlMode.(string)
-	if s.ofPreviousRelease {
-		sqlMode = sqlmode.FromEarlier(sqlMode)
-		s.sqlMode = sqlMode
-	}
 	s.dialects.own = RoutineSettings{sqlMode, s.collation}.dialect(string(planning))
 	s.loadDialect()
 	// Gain: max_execution_time ends a SELECT that runs too long, with error 3024. Not measured.

@@ -57,8 +57,6 @@ type Set struct {
 
 	exported bool
 	changes  changes
-
-	ofPreviousRelease bool // see compat.go
 }
 
 // NewSet returns a set on which Start must be called, once its session can be reached through cfg.Context.
@@ -116,7 +114,7 @@ func (s *Set) Get(x Name) (current Value) {
 		current.v = s.Temporary
 	} else if !x.system {
 		current.t, current.v, _ = s.base.GetUserVariable(s.ctx, x.name)
-	} else if current.v = s.Shown(x.name); current.v == nil {
+	} else {
 		current.v, _ = s.GetSystem(s.ctx, x.name)
 	}
 	return current

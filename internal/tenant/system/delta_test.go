@@ -22,7 +22,7 @@ import (
 )
 
 func contents(s *system.State) []any {
-	all := []any{s.Version, s.Cluster, s.Globals, s.Databases(), s.Tombstones(), s.Formers(), s.AllSettings(), s.AnyPipelined(), maps.Collect(s.Accounts.Scan(kv.Span{}))}
+	all := []any{s.Version, s.Cluster, s.Globals, s.Databases(), s.Tombstones(), s.Formers(), s.AllSettings(), maps.Collect(s.Accounts.Scan(kv.Span{}))}
 	for _, f := range s.Formers() {
 		d, _ := s.Named(f.ID)
 		all = append(all, d, s.DroppedAs(f.Name), s.NamesLostAfter(f.ID, 0))

@@ -11,13 +11,13 @@ import (
 // so its bound is still generous when the name passes from the second to the third.
 func TestAnAmbiguousTimeNamesEveryDatabaseThatMayHaveCommitted(t *testing.T) {
 	first, second, third := Database{"shop", base.DatabaseID{1}}, Database{"shop", base.DatabaseID{2}}, Database{"shop", base.DatabaseID{3}}
-	whole := &Whole{
-		Databases:  map[string]Database{"shop": third},
-		Tombstones: []Tombstone{{Database: first, Stage: Dropped}, {Database: second, Stage: Dropped}},
-		Formers:    []Former{{Database: first, Turn: 1, Succeeded: 100, Until: 5000}, {Database: second, Turn: 2, Succeeded: 200, Until: 210}},
+	row := func(key []byte, v any) Row { return Row{Key: key, Value: encode(v).Data()} }
+	rows := []Row{row(nameKey("shop"), third)}
+	for _, f := range []Former{{Database: first, Turn: 1, Succeeded: 100, Until: 5000}, {Database: second, Turn: 2, Succeeded: 200, Until: 210}} {
+		rows = append(rows, row(idKey(tombstoneTag, f.ID), Tombstone{Database: f.Database, Stage: Dropped}), row(formerKey(f), f))
 	}
 	state := newState()
-	if err := state.apply(whole.Delta().Rows...); err != nil {
+	if err := state.apply(rows...); err != nil {
 		t.Fatal(err)
 	}
 	_, err := state.Holder("shop", 210)

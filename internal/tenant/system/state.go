@@ -23,7 +23,7 @@ type State struct {
 	names      table[Database]       // by Fold(name), and by ID
 	tombstones table[Tombstone]      // by ID, and by Fold(name)
 	formers    table[Former]         // by Fold(name) and Turn, and by ID
-	settings   table[Settings]       // by ID; those that pipeline hot rows are indexed
+	settings   table[Settings]       // by ID
 	rests      table[Rest]           // by ID
 	backups    table[base.Timestamp] // see BackupsChange
 }
@@ -52,9 +52,6 @@ func (s *State) Settings(id base.DatabaseID) Settings {
 	settings, _ := s.settings.rows.Get(string(id[:]))
 	return settings
 }
-
-// AnyPipelined reports whether some database has a setting of its own that pipelines hot rows.
-func (s *State) AnyPipelined() bool { return s.settings.index.Len() > 0 }
 
 // Databases lists those that have names, by Fold(name). Like the other lists, it takes time in proportion to the fleet.
 func (s *State) Databases() []Database { return s.names.rows.Values() }
@@ -141,12 +138,7 @@ func (s *State) applyRow(row Row) (err error) {
 	case restTag:
 		err = s.rests.apply(row, func(string, Rest) string { return "" })
 	case settingsTag:
-		err = s.settings.apply(row, func(key string, settings Settings) string {
-			if settings.HotRows.Level().Policy().Pipelined {
-				return key
-			}
-			return ""
-		})
+		err = s.settings.apply(row, func(string, Settings) string { return "" })
 	}
 	return err
 }

@@ -5,29 +5,20 @@ import (
 	"context"
 	"io"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // Listen returns a node's Network. It is too patient to doubt a peer on a busy machine.
 func Listen(t testing.TB) *rpc.Network {
 	t.Helper()
-	return ListenAs(t, version.Supported)
-}
-
-// ListenAs is Listen for a node that tells its peers that it is of another build.
-func ListenAs(t testing.TB, build version.Range) *rpc.Network {
-	t.Helper()
 	listener := Listener(t)
-	self := strings.Replace(string(rpc.NewID(listener.Addr().String())), version.Supported.Tag(), build.Tag(), 1)
-	n := rpc.Listen(listener, rpc.Config{Self: rpc.ID(self), Key: Key(), FailureTimeout: time.Minute})
+	n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(listener.Addr().String()), Key: Key(), FailureTimeout: time.Minute})
 	t.Cleanup(n.Close)
 	return n
 }
