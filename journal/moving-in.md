@@ -151,7 +151,25 @@ This work found two losses in the copy itself.
 **Cascades around DDL.** Children are found by a description of the tables, which may be older or newer than the event. After `DELETE FROM parent; RENAME TABLE parent TO other`, a cutover knew no `parent`, and the DDL did not name the child.
 A history of descriptions would be exact. Instead DDL has every table below those that it names compared anew, which only delays `ready`.
 
-**Writes that are not logged** leave nothing to go by but the rows. `--compare-all` reads them all while writes are stopped. It is off by default, since for terabytes that is the outage which following the log avoids.
+## Comparing everything
+Writes that are not logged leave nothing to go by but the rows. Reading them all at the cutover was at first an option, and testers lost rows on the default. Now it is the default.
+These are one run each of `RATE=2000 BACKLOG=50000 MEMORY=4GiB scripts/bench-moving-in follow`. Everything shared four cores, of a machine whose load was about 30. The rows were in both servers' caches.
+
+| | rows compared | writes stopped for |
+|---|---|---|
+| the default | 1,082,847 | 2.4 s |
+| `--compare-all=false` | 3,791 | 0.7 s |
+
+That is 1.6 s for each million small rows. If it scales, a billion take about half an hour, and longer from a cold cache. We did not run that.
+
+The rest of each definition is now compared too. The difficulty is that the source rewords an expression, while the log has it as it was typed.
+
+| what | how |
+|---|---|
+| Expressions | Both texts go through Varve's printer. If they still differ, the source prints both, in the note of an `EXPLAIN`. That needs no table of its rewritings. Of about 130 forms, each as a default, a generated column and a check, MySQL gave no false alarm. MariaDB gave one for a default such as `(DATE '2020-01-01')`. |
+| Triggers and routines | By their tokens, after Varve's own edits, with their settings. |
+| Views | `EXPLAIN` would optimise them. So the cutover replaces a view whose text differs by the source's. |
+| Names of indexes | The source does not show which index it has made for a foreign key, and may replace that one. So the cutover gives Varve's the source's names. |
 
 ## Types inside documents
 `JSON_OBJECT('d', NOW())` holds a `DATETIME`, in MySQL and in Varve, which equals no string. Both `SELECT` and the log's library give only text, so it came in as a string, and the comparison, of text, passed.

@@ -191,9 +191,20 @@ func (m *moving) status() (status inbound.Status) {
 // cutOver leaves the source writable again, for other tests.
 func (m *moving) cutOver(status int, patterns ...string) string {
 	m.t.Helper()
+	return m.cutOverWith(nil, status, patterns)
+}
+
+// cutOverQuickly tests what the log tells of the rows that have to be compared.
+func (m *moving) cutOverQuickly(status int, patterns ...string) string {
+	m.t.Helper()
+	return m.cutOverWith([]string{"--compare-all=false"}, status, patterns)
+}
+
+func (m *moving) cutOverWith(flags []string, status int, patterns []string) string {
+	m.t.Helper()
 	execute(m.t, m.old, "SET GLOBAL read_only = ON")
 	defer m.old.Exec("SET GLOBAL read_only = OFF")
-	return m.varve("cutover", m.name).expect(status, patterns...)
+	return m.varve(append([]string{"cutover", m.name}, flags...)...).expect(status, patterns...)
 }
 
 // inSession runs statements on a connection of their own.
@@ -208,7 +219,8 @@ func (m *moving) inSession(statements string) {
 func (m *moving) expectEqual() {
 	m.t.Helper()
 	queries := []string{"SHOW FULL TABLES", "SELECT TRIGGER_NAME FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = DATABASE()",
-		"SELECT ROUTINE_NAME FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = DATABASE()"}
+		"SELECT ROUTINE_NAME FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = DATABASE()",
+		"SELECT TABLE_NAME, INDEX_NAME, COLUMN_NAME, NON_UNIQUE FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = DATABASE()"}
 	for _, table := range rowsInOrder(m.t, m.source, queries[0]) {
 		queries = append(queries, "SET time_zone = '+00:00'; SELECT * FROM `"+table[0]+"`")
 	}
@@ -313,7 +325,7 @@ func TestMovingInKeepsEveryValue(t *testing.T) {
 		importer := m.start("--follow").untilItSays(readyForCutover)
 		m.inSession("SET sql_mode = '';" + change + fill + change)
 		writeAtRandom(t, m.source, m.source, m.source)(1500)
-		m.cutOver(0, ` \d{1,4} rows compared`)
+		m.cutOverQuickly(0, ` \d{1,4} rows compared`)
 		importer.expect(0)
 		m.expectEqual()
 	})
@@ -407,10 +419,6 @@ func TestMovingInFollowsMariaDBsConditions(t *testing.T) {
 	m.inSession(migration)
 	m.cutOver(0)
 	m.expectEqual()
-	const indexes = "SELECT INDEX_NAME, COLUMN_NAME, NON_UNIQUE FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = DATABASE()"
-	if diff := cmp.Diff(rowsInOrder(t, m.source, indexes), rowsInOrder(t, m.target, indexes)); diff != "" {
-		t.Errorf("the indexes (-source +Varve):\n%s", diff)
-	}
 }
 
 func TestMovingInStopsBeforeAGap(t *testing.T) {
@@ -473,24 +481,24 @@ func TestMovingInFindsDifferences(t *testing.T) {
 	unlogged := func(statements string) { m.inSession("SET sql_log_bin = 0;" + statements) }
 	unlogged("UPDATE t SET v = 'B' WHERE id = 2; INSERT INTO keyless VALUES (1), (1)")
 	importer := m.start("--follow").untilItSays("NOT READY: table keyless differs; table t differs")
-	m.cutOver(1, "table keyless differs", "table t differs in 1 or more rows, such as WHERE \\(`id`\\) IN \\(\\(2\\)\\)")
+	m.cutOverQuickly(1, "table keyless differs", "table t differs in 1 or more rows, such as WHERE \\(`id`\\) IN \\(\\(2\\)\\)")
 	m.expectRefusal("DELETE FROM t", "3989")
 
 	m.inSession("UPDATE t SET v = 'c'; TRUNCATE keyless")
 	importer.untilItSays(readyForCutover).kill()
 	m.inSession("INSERT INTO t VALUES (3, 'd')") // after the comparison, so only the log says that it must be compared
 	unlogged("DELETE FROM t WHERE id = 3")
-	m.cutOver(1, `IN \(\(3\)\)`)
+	m.cutOverQuickly(1, `IN \(\(3\)\)`)
 	unlogged("INSERT INTO t VALUES (3, 'd'); ALTER TABLE keyless MODIFY n BIGINT")
-	m.cutOver(1, "keyless.n")
+	m.cutOverQuickly(1, "keyless.n")
 	unlogged("ALTER TABLE keyless MODIFY n INT; CREATE UNIQUE INDEX u ON t (v(5), id)")
-	m.cutOver(1, "only the source has a unique key on t .`v`.5.,`id`")
+	m.cutOverQuickly(1, "only the source has a unique key on t .`v`.5.,`id`")
 	unlogged("DROP INDEX u ON t")
 	m.inSession("ALTER TABLE t ADD UNIQUE ((id + 1), id)")
 	m.inSession("SET explicit_defaults_for_timestamp = OFF; CREATE TABLE stamped (at TIMESTAMP NOT NULL)")
-	m.cutOver(1, "stamped.at")
+	m.cutOverQuickly(1, "stamped.at")
 	m.inSession("DROP TABLE stamped")
-	m.cutOver(0)
+	m.cutOverQuickly(0)
 }
 
 func TestMovingInComparesWhatCascades(t *testing.T) {
@@ -503,9 +511,9 @@ func TestMovingInComparesWhatCascades(t *testing.T) {
 		m.start("--follow").untilItSays(readyForCutover).kill()
 		m.inSession(`DELETE FROM parent WHERE id = 1; UPDATE parent SET id = 4000000000 WHERE id = 2;
 			SET sql_log_bin = 0, foreign_key_checks = 0; INSERT INTO child (id, p, name) VALUES (8, 1, 'a'), (9, 4000000000, 'b')`)
-		m.cutOver(1, "table child differs in 2 ")
+		m.cutOverQuickly(1, "table child differs in 2 ")
 		m.inSession("SET sql_log_bin = 0; DELETE FROM child WHERE id > 3")
-		m.cutOver(0)
+		m.cutOverQuickly(0)
 		m.expectEqual()
 	})
 }
@@ -520,11 +528,11 @@ func TestMovingInComparesWhatCascadesFurther(t *testing.T) {
 		CREATE TABLE d (id INT PRIMARY KEY, k CHAR(9), FOREIGN KEY (k) REFERENCES c (k) ON DELETE CASCADE); INSERT INTO d VALUES (1, 'x'), (2, NULL)`)
 	importer := m.start("--follow").untilItSays(readyForCutover)
 	m.inSession("DELETE FROM a WHERE id = 1")
-	m.cutOver(1, "table d differs in 1 ")
+	m.cutOverQuickly(1, "table d differs in 1 ")
 	importer.until("it has noted the cascade", func() bool { return strings.Contains(string(m.status().Note), `"Doubted":true`) }).kill()
-	m.cutOver(1, "table d differs in 1 ")
+	m.cutOverQuickly(1, "table d differs in 1 ")
 	m.inSession("SET sql_log_bin = 0; DELETE FROM d WHERE id = 1")
-	m.cutOver(0)
+	m.cutOverQuickly(0)
 	m.expectEqual()
 }
 

@@ -127,23 +127,23 @@ func newCutoverCommand() *cobra.Command {
 		Use:   "cutover DB",
 		Short: "End an import from a running server, and open the database for writes",
 		Long: `Once the source of "varve import DB --from URL --follow" is read-only, apply the rest of its log,
-compare the definitions and the rows that the log has changed, and open DB for writes. From then
+compare all its definitions and rows with the source's, and open DB for writes. From then
 on no importer can write to it. The source's password is $` + movein.PasswordVariable + `.
 
 If the source takes writes, or anything differs, DB stays closed and the import goes on. If DB's
 feed is on, this prints the GTIDs from which the old server can follow it. It is safe to repeat.`,
 		Example: `  varve cutover shop
-  varve cutover shop --compare-all`,
+  varve cutover shop --compare-all=false`,
 		Args: cobra.ExactArgs(1),
 	}
-	// Gain: it finds rows that the source has changed without logging that, after they were compared.
-	// Off because writes then stop for as long as it takes to read both copies, and not for seconds.
-	// Turn it on if anybody may have written under sql_log_bin = 0 since the import began, or if the database is small.
+	// Gain when it is turned off: writes stop for seconds, and not for as long as it takes to read both copies.
+	// On because the source can change rows without logging that, after they were compared.
+	// Turn it off for a large database, if nobody can have written under sql_log_bin = 0 since the import began.
 	// Journal: journal/moving-in.md.
-	compareAll := cmd.Flags().Bool("compare-all", false, "compare every row again, which also finds writes that the source has not logged")
+	compareAll := cmd.Flags().Bool("compare-all", true, "compare every row; if false, only those that the log has changed, which misses writes that were not logged")
 	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
 		var gtids string
-		p, took, err := runMove(cmd, admin, movein.Config{Database: args[0], CompareAll: *compareAll}, func(m *movein.Move) (err error) {
+		p, took, err := runMove(cmd, admin, movein.Config{Database: args[0], Quick: !*compareAll}, func(m *movein.Move) (err error) {
 			gtids, err = m.Cutover(cmd.Context())
 			return err
 		})

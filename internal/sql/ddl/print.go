@@ -7,13 +7,21 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // print returns the text to store for an expression. It is close to what MySQL shows: every
 // operation is in parentheses, every column in backquotes, and every string in single quotes.
 // So no sql_mode changes its meaning, and release 0.1.0 can parse it. spell names each column.
 func print(e sqlparser.Expr, spell func(column string) string) string { return printer(spell).expr(e) }
+
+// Reprint returns the text that a table would store for an expression.
+func Reprint(expression string) (text string, err error) {
+	defer sqlerr.Catch(&err)
+	return print(must(bind.ParseExpression(expression)), strings.Clone), nil
+}
 
 type printer func(column string) string
 

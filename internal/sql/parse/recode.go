@@ -40,7 +40,7 @@ func recode(text string, options sqlparser.ParserOptions, decode, ofBytes func(s
 		}
 		if t.Kind != String {
 			onUser = !t.Is(";") && (onUser || last.Is("create", "alter") && t.Is("user"))
-			verbatim = isIntroducer(t) || onUser && t.Is("by")
+			verbatim = IsIntroducer(t) || onUser && t.Is("by")
 		} else if verbatim {
 			out.WriteString(decode(text[done:t.Start]))
 			out.WriteString(ofBytes(t.Text))
@@ -51,7 +51,8 @@ func recode(text string, options sqlparser.ParserOptions, decode, ofBytes func(s
 	return out.String() + decode(text[done:taken]), taken
 }
 
-func isIntroducer(t Token) bool {
+// IsIntroducer reports whether a token names the character set of the literal after it.
+func IsIntroducer(t Token) bool {
 	name, ok := strings.CutPrefix(t.Text, "_")
 	if !ok || t.Kind != Word || name == "" {
 		return false
@@ -76,7 +77,7 @@ func RestOf(text, recoded string, taken, left int) string {
 func InCharacterSet(expression, charset string, encode func(string) string) string {
 	edits, tokens := Edits{}, Lex(expression)
 	for i, t := range tokens {
-		if t.Kind == String && (i == 0 || !isIntroducer(tokens[i-1]) && !tokens[i-1].Is("->", "->>", "escape", "date", "time", "timestamp")) {
+		if t.Kind == String && (i == 0 || !IsIntroducer(tokens[i-1]) && !tokens[i-1].Is("->", "->>", "escape", "date", "time", "timestamp")) {
 			edits[Extent{t.Start, t.End()}] = fmt.Sprintf("_%s X'%X'", charset, encode(t.Value()))
 		}
 	}

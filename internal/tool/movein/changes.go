@@ -34,9 +34,9 @@ const mostChangedKeys = 4 << 20
 
 // comparer keeps a comparison true while the log changes rows.
 type comparer struct {
-	done          comparison
-	stale         bool  // the tables have to be described again
-	otherSchemata error // how the servers' tables differ, if they do
+	done     comparison
+	stale    bool // the tables have to be described again
+	schemata schemata
 
 	mu      sync.Mutex
 	tables  map[string]*table // the source's
@@ -87,6 +87,12 @@ func (c *comparer) noteChanges(b *batch) {
 	defer c.mu.Unlock()
 	if c.reached.Before(b.end) {
 		c.reached = b.end
+	}
+	if b.restarted {
+		c.redefined = true
+		for name := range c.tables {
+			c.suspect(name, nil, false)
+		}
 	}
 	if b.definition != nil {
 		c.redefined = true

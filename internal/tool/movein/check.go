@@ -1,14 +1,11 @@
 package movein
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/varvedb/varve/internal/tool/importer"
 )
 
 // Problems are all the reasons why a source cannot be moved as it is.
@@ -48,25 +45,7 @@ func (s *source) check(ctx context.Context, follow bool) (problems Problems, _ e
 	for _, t := range tables {
 		problems.add("table %s: it is %s, and only an ordinary InnoDB table can be copied from a snapshot", t[0], t[1])
 	}
-	return problems, cmp.Or(err, s.checkSpellings(ctx, &problems))
-}
-
-// checkSpellings finds the members, and in MariaDB the defaults, that would be copied with a ? for each character of four bytes,
-// since the source shows them so. Only a row tells that from a real question mark.
-func (s *source) checkSpellings(ctx context.Context, problems *Problems) error {
-	columns, err := s.texts(ctx, `SELECT TABLE_NAME, COLUMN_NAME, IF(DATA_TYPE IN ('enum', 'set'), 'CONCAT', 'DEFAULT') FROM information_schema.COLUMNS
-		WHERE TABLE_SCHEMA = ? AND CHARACTER_SET_NAME = 'utf8mb4' AND (COLUMN_TYPE LIKE ? OR ? AND COLUMN_DEFAULT LIKE ?)
-		AND TABLE_NAME NOT IN (SELECT TABLE_NAME FROM information_schema.VIEWS WHERE TABLE_SCHEMA = ?)`, s.database, "%?%", s.isMariaDB(), "'%?%'", s.database)
-	for _, c := range columns {
-		found, err := s.texts(ctx, fmt.Sprintf("SELECT 1 FROM %s WHERE LENGTH(%s) <> LENGTH(CONVERT(%[2]s USING utf8mb3)) LIMIT 1",
-			importer.QuoteName(c[0]), c[2]+"("+importer.QuoteName(c[1])+")"))
-		if err != nil {
-			return err
-		} else if found != nil {
-			problems.add("column %s.%s: the source shows a ? for a character of its members or its default, such as an emoji; make it a VARCHAR with another default until the cutover", c[0], c[1])
-		}
-	}
-	return err
+	return problems, err
 }
 
 var neededSettings = [][2]string{

@@ -65,11 +65,11 @@ func (f *follower) compareRound(ctx context.Context, final bool) error {
 	}
 	f.takeChanges()
 	if f.stale {
-		if err := f.compareSchemata(ctx); err != nil {
+		if err := f.describeAnew(ctx); err != nil {
 			return err
 		}
 	}
-	maps.DeleteFunc(f.done.Tables, func(_ string, t *tableComparison) bool { return final && (t.Doubted || f.CompareAll) })
+	maps.DeleteFunc(f.done.Tables, func(_ string, t *tableComparison) bool { return final && (t.Doubted || !f.Quick) })
 	var queries []comparedQuery
 	for name, t := range f.done.Tables {
 		for _, keys := range inChunks(t.Suspects) {
@@ -101,26 +101,13 @@ func inChunks(suspects map[string]int) (chunks [][]string) {
 	return chunks
 }
 
-// compareSchemata describes the tables again.
-func (f *follower) compareSchemata(ctx context.Context) error {
-	theirs, err := f.source.linkedTables(ctx)
-	if err != nil {
-		return ofSource(err)
-	}
-	ours, err := f.target.tables(ctx)
-	if err != nil {
-		return err
-	}
-	theirSchema, err := f.schemaOf(ctx, f.source.server, theirs)
-	if err != nil {
-		return ofSource(err)
-	}
-	ourSchema, err := f.schemaOf(ctx, f.target.server, ours)
+func (f *follower) describeAnew(ctx context.Context) error {
+	compared, theirs, err := f.compareSchemata(ctx)
 	if err != nil {
 		return err
 	}
 	f.comparer.mu.Lock()
-	f.tables, f.stale, f.otherSchemata = theirs, false, ourSchema.differenceFrom(theirSchema)
+	f.tables, f.stale, f.schemata = theirs, false, compared
 	f.comparer.mu.Unlock()
 	maps.DeleteFunc(f.done.Tables, func(name string, _ *tableComparison) bool { return theirs[name] == nil })
 	return nil
@@ -213,11 +200,6 @@ func (s server) addDigests(ctx context.Context, t table, q *comparedQuery, sign 
 	defer conn.Close()
 	var image []byte
 	t.database = s.database
-	for _, c := range t.columns {
-		if strings.Contains(c.declared, "?") { // in a member, whose number may then stand for other text: see checkSpellings
-			t.columns = append(slices.Clip(t.columns), column{computedBy: "CONCAT(" + c.quoted() + ")"})
-		}
-	}
 	err = t.eachRow(ctx, conn, t.columns, q.condition, func(row []driver.Value) error {
 		image, rows = image[:0], rows+1
 		for i, v := range row {
@@ -248,10 +230,7 @@ func (c *column) asVarveSpells(v driver.Value) driver.Value {
 
 // differences describes those of the schemata, or the suspects that have differed at least so often.
 func (c *comparer) differences(least int) error {
-	if c.otherSchemata != nil {
-		return Differences{c.otherSchemata}
-	}
-	var all []string
+	all := slices.Clone(c.schemata.differences)
 	for _, name := range slices.Sorted(maps.Keys(c.done.Tables)) {
 		var keys []string
 		for key, times := range c.done.Tables[name].Suspects {

@@ -52,6 +52,9 @@ func (m *Move) copyAll(ctx context.Context) (_ inbound.Position, err error) {
 	if err != nil {
 		return s.position, ofSource(err)
 	}
+	if c, err := m.compareDefinitions(ctx, objects, left); err != nil || len(c.differences) > 0 {
+		return s.position, cmp.Or[error](err, &c.differences)
+	}
 	ofVarve := func(err error) bool {
 		_, lost := errors.AsType[SourceError](err)
 		return !lost && isTransient(err)
@@ -76,11 +79,11 @@ func (m *Move) emptyTables(ctx context.Context, objects []object, tables map[str
 	if status, err := m.target.claim(ctx, m.source.identity(m.Follow)); err != nil || status.Position.File != "" {
 		return err == nil, err
 	}
-	objects = slices.DeleteFunc(slices.Clone(objects), func(o object) bool { return tables[catalog.Fold(o.table)] == nil })
-	if err := m.dropAll(ctx, objects); err != nil {
+	unfinished := slices.DeleteFunc(slices.Clone(objects), func(o object) bool { return tables[catalog.Fold(o.table)] == nil })
+	if err := m.dropAll(ctx, unfinished); err != nil {
 		return false, err
 	}
-	problems, err := m.createAll(ctx, objects)
+	problems, err := m.createAll(ctx, slices.Concat(objects[:1], unfinished)) // the database may still have the collation that it was lent for a trigger
 	if len(problems) > 0 {
 		err = &problems
 	}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/varvedb/varve/internal/sql/inbound"
@@ -82,7 +80,10 @@ func (f *follower) finish(ctx context.Context) error {
 	if err := f.compareRound(ctx, true); err != nil {
 		return err
 	}
-	counters, err := f.counters(ctx)
+	var err error
+	if f.differences(0) == nil {
+		f.schemata.differences, err = f.createAll(ctx, f.schemata.corrections)
+	}
 	if err = cmp.Or(err, f.source.checkReadOnly(ctx), f.catchUp(ctx)); err != nil {
 		return err
 	} else if f.takeChanges() {
@@ -90,22 +91,5 @@ func (f *follower) finish(ctx context.Context) error {
 	} else if err := f.differences(0); err != nil {
 		return err
 	}
-	return f.target.run(ctx, &inbound.Step{Verb: inbound.Open, From: f.Progress().Position, Counters: counters}, forRows)
-}
-
-// counters returns each table's next AUTO_INCREMENT number. MySQL's information_schema has them as they were up to a day ago.
-func (f *follower) counters(ctx context.Context) (map[string]uint64, error) {
-	tables := slices.Collect(maps.Values(f.tables))
-	objects := make([]object, len(tables))
-	err := f.inParallel(ctx, len(tables), func(ctx context.Context, i int) error {
-		objects[i] = object{kind: "TABLE", name: tables[i].name}
-		return f.source.describe(ctx, &objects[i])
-	})
-	counters := map[string]uint64{}
-	for _, o := range objects {
-		if parts := nextNumber.FindStringSubmatch(o.create); parts != nil {
-			counters[o.name], _ = strconv.ParseUint(parts[2], 10, 64)
-		}
-	}
-	return counters, ofSource(err)
+	return f.target.run(ctx, &inbound.Step{Verb: inbound.Open, From: f.Progress().Position, Counters: f.schemata.counters}, forRows)
 }

@@ -139,10 +139,11 @@ func (s *source) inUTF8(ctx context.Context, text []byte, collation uint64) (str
 		return string(text), nil
 	}
 	charset, err := s.text(ctx, 0, "SELECT COALESCE(MAX(CHARACTER_SET_NAME), 'utf8mb4') FROM information_schema.COLLATIONS WHERE ID = ?", collation)
-	if err != nil || strings.HasPrefix(charset, "utf8") || charset == "binary" {
-		return string(text), err
+	converted := string(text)
+	if err == nil && !readsAsUTF8(charset) {
+		converted, err = s.text(ctx, 0, fmt.Sprintf("SELECT _%s x'%x'", charset, text))
 	}
-	return s.text(ctx, 0, fmt.Sprintf("SELECT _%s x'%x'", charset, text))
+	return withBytesInHex(withIntroducedBytes(converted, string(text))), err
 }
 
 // spellSettings has the source turn its numbers into names, and its own time zone into an offset.

@@ -26,6 +26,7 @@ type batch struct {
 	changes    []change
 	bytes      int
 	definition *definition
+	restarted  bool // the source has, and a crash may have left it with commits that its log lacks, or the reverse
 	end        inbound.Position
 	asOf       time.Time // when the source's log ended there, by this machine's clock
 }
@@ -158,6 +159,9 @@ func (r *logReader) take(ctx context.Context, e *replication.BinlogEvent, outer 
 	case *replication.RotateEvent:
 		r.nextFile = string(event.NextLogName)
 	case *replication.FormatDescriptionEvent:
+		if r.located && event.CreateTimestamp != 0 {
+			r.replay(&batch{restarted: true})
+		}
 		return r.beginFile(e.Header)
 	case *replication.HeartbeatEvent:
 		r.next.asOf = time.Now()

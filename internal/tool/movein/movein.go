@@ -37,8 +37,8 @@ type Config struct {
 	From, Password string
 	Follow         bool
 	Connections    int
-	// CompareAll has a cutover compare every row, and not only those that the log has changed since they were compared.
-	CompareAll bool
+	// Quick has a cutover compare only the rows that the log has changed since they were compared.
+	Quick bool
 	// Retrying hears why the work has to be resumed.
 	Retrying func(error)
 }
@@ -147,6 +147,11 @@ func (m *Move) DryRun(ctx context.Context) (_ Problems, err error) {
 		return nil, err
 	}
 	_, problems, err := m.defineAndCheck(ctx)
+	if err == nil && problems == nil {
+		var c schemata
+		c, _, err = m.compareSchemata(ctx)
+		problems = c.differences
+	}
 	real := target{server: server{m.Database, m.target.pool, nil}}
 	if status, unknown := real.status(ctx); unknown == nil && status.Importer == "" {
 		if objects, _ := real.objects(ctx); len(objects) > 0 || status.Source.URL != "" {

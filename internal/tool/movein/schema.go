@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/tool/importer"
 )
 
@@ -19,8 +20,16 @@ import (
 type object struct {
 	kind, name string // as SHOW CREATE and DROP take them
 	table      string // that it is, or is a trigger of
-	create     string // empty if the account may not see it
+	turn       string // of a trigger, among those that fire together
+	create     string
+	refusal    string // why it cannot be moved, if that is plain from reading it
+	// databaseCollation is that which the database had when a routine or a trigger was made. Its variables keep it.
+	databaseCollation string
 	settings
+}
+
+func (o object) lexed() statement {
+	return statement{text: o.create, tokens: parse.LexQuoting(o.create, strings.Contains(o.sqlMode, "ANSI_QUOTES"))}
 }
 
 func (o object) String() string { return strings.ToLower(o.kind) + " " + o.name }
@@ -28,17 +37,17 @@ func (o object) String() string { return strings.ToLower(o.kind) + " " + o.name 
 // objects lists them without their definitions: the tables first, and the triggers in the order in which they fire.
 func (s server) objects(ctx context.Context) (objects []object, _ error) {
 	for _, query := range []string{
-		"SELECT IF(TABLE_TYPE = 'VIEW', 'VIEW', 'TABLE'), TABLE_NAME, TABLE_NAME FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? ORDER BY 1, 2",
-		"SELECT ROUTINE_TYPE, ROUTINE_NAME, '' FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = ? ORDER BY 1, 2",
-		"SELECT 'TRIGGER', TRIGGER_NAME, EVENT_OBJECT_TABLE FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = ? ORDER BY ACTION_ORDER, 2",
-		"SELECT 'EVENT', EVENT_NAME, '' FROM information_schema.EVENTS WHERE EVENT_SCHEMA = ? ORDER BY 2",
+		"SELECT IF(TABLE_TYPE = 'VIEW', 'VIEW', 'TABLE'), TABLE_NAME, TABLE_NAME, '' FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? ORDER BY 1, 2",
+		"SELECT ROUTINE_TYPE, ROUTINE_NAME, '', '' FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = ? ORDER BY 1, 2",
+		"SELECT 'TRIGGER', TRIGGER_NAME, EVENT_OBJECT_TABLE, ACTION_ORDER FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = ? ORDER BY ACTION_ORDER, 2",
+		"SELECT 'EVENT', EVENT_NAME, '', '' FROM information_schema.EVENTS WHERE EVENT_SCHEMA = ? ORDER BY 2",
 	} {
 		rows, err := s.texts(ctx, query, s.database)
 		if err != nil {
 			return nil, err
 		}
 		for _, row := range rows {
-			objects = append(objects, object{kind: row[0], name: row[1], table: row[2], settings: forTables})
+			objects = append(objects, object{kind: row[0], name: row[1], table: row[2], turn: row[3], settings: forTables})
 		}
 	}
 	return objects, nil
@@ -54,44 +63,38 @@ func (m *Move) inParallel(ctx context.Context, n int, work func(context.Context,
 	return group.Wait()
 }
 
-// definitions returns the source's objects, after one that stands for the database itself.
-func (m *Move) definitions(ctx context.Context) ([]object, error) {
+// describer is the source or Varve.
+type describer interface {
+	objects(context.Context) ([]object, error)
+	collation(context.Context) (string, error)
+	describe(context.Context, *object) error
+}
+
+func (s server) collation(ctx context.Context) (string, error) {
+	return s.text(ctx, 0, "SELECT DEFAULT_COLLATION_NAME FROM information_schema.SCHEMATA WHERE SCHEMA_NAME = ?", s.database)
+}
+
+// definitions returns a server's objects, after one that stands for the database itself.
+func (m *Move) definitions(ctx context.Context, of describer) ([]object, error) {
 	const mostTries = 100
 	for tries := 1; ; tries++ {
-		if objects, err := m.tryDefinitions(ctx); !isOfSchemaChange(err) || tries == mostTries {
+		if objects, err := m.tryDefinitions(ctx, of); !isOfSchemaChange(err) || tries == mostTries {
 			return objects, err
 		}
 	}
 }
 
-func (m *Move) tryDefinitions(ctx context.Context) ([]object, error) {
-	objects, err := m.source.objects(ctx)
-	if err != nil {
-		return nil, ofSource(err)
-	}
-	collation, err := m.source.text(ctx, 0, "SELECT DEFAULT_COLLATION_NAME FROM information_schema.SCHEMATA WHERE SCHEMA_NAME = DATABASE()")
-	err = cmp.Or(err, m.inParallel(ctx, len(objects), func(ctx context.Context, i int) error { return m.source.describe(ctx, &objects[i]) }))
-	whole := object{kind: "DATABASE", name: m.source.database, create: "ALTER DATABASE COLLATE " + collation, settings: forTables}
-	return append([]object{whole}, objects...), ofSource(err)
-}
+const setCollation = "ALTER DATABASE COLLATE "
 
-func (s *source) describe(ctx context.Context, o *object) error {
-	const commandDenied = 1142
-	rows, err := s.texts(ctx, "SHOW CREATE "+o.kind+" "+importer.QuoteName(o.name))
-	if importer.CodeOf(err) == commandDenied {
-		return nil
-	} else if len(rows) == 0 {
-		return err
+func (m *Move) tryDefinitions(ctx context.Context, of describer) ([]object, error) {
+	objects, err := of.objects(ctx)
+	if err != nil {
+		return nil, err
 	}
-	switch row := rows[0]; o.kind {
-	case "TABLE":
-		o.create = row[1]
-	case "VIEW":
-		o.create, o.collation = row[1], row[3]
-	case "PROCEDURE", "FUNCTION", "TRIGGER":
-		o.sqlMode, o.create, o.collation = row[1], row[2], row[4]
-	}
-	return nil
+	collation, err := of.collation(ctx)
+	err = cmp.Or(err, m.inParallel(ctx, len(objects), func(ctx context.Context, i int) error { return of.describe(ctx, &objects[i]) }))
+	whole := object{kind: "DATABASE", name: m.source.database, create: setCollation + collation, databaseCollation: collation, settings: forTables}
+	return append([]object{whole}, objects...), err
 }
 
 // nextNumber finds a table's next AUTO_INCREMENT number in its definition.
@@ -104,9 +107,27 @@ func sameDefinitions(a, b []object) bool {
 	})
 }
 
-// define runs DDL during the first copy.
+// define runs DDL that is not in the log: during the first copy, or at the cutover.
 func (m *Move) define(ctx context.Context, text string, with settings) error {
-	return m.target.run(ctx, &inbound.Step{Verb: inbound.Apply, Definition: &inbound.Definition{Text: text, Original: m.source.database}}, with)
+	at := m.Progress().Position
+	return m.target.run(ctx, &inbound.Step{Verb: inbound.Apply, From: at, To: at, Definition: &inbound.Definition{Text: text, Original: m.source.database}}, with)
+}
+
+// create lends the database the collation that it had when the source made the object, as a dump does.
+func (m *Move) create(ctx context.Context, o object) error {
+	if o.databaseCollation == "" || o.kind == "DATABASE" {
+		return m.define(ctx, o.create, o.settings)
+	}
+	own, err := m.target.collation(ctx)
+	if err != nil {
+		return err
+	} else if own == o.databaseCollation {
+		return m.define(ctx, o.create, o.settings)
+	} else if err := m.define(ctx, setCollation+o.databaseCollation, forTables); err != nil {
+		return err
+	}
+	err = m.define(ctx, o.create, o.settings)
+	return cmp.Or(m.define(ctx, setCollation+own, forTables), err)
 }
 
 func (m *Move) dropAll(ctx context.Context, objects []object) error {
@@ -119,11 +140,9 @@ func (m *Move) dropAll(ctx context.Context, objects []object) error {
 func (m *Move) createAll(ctx context.Context, objects []object) (problems Problems, _ error) {
 	refusals := make([]error, len(objects))
 	create := func(ctx context.Context, i int) error {
-		if objects[i].kind == "EVENT" {
-			refusals[i] = errors.New("events are not supported")
-		} else if objects[i].create == "" {
-			refusals[i] = fmt.Errorf("%s may not read its definition", m.source.login.User)
-		} else if refusals[i] = m.define(ctx, objects[i].create, objects[i].settings); isTransient(refusals[i]) || importer.CodeOf(refusals[i]) == 0 {
+		if objects[i].refusal != "" {
+			refusals[i] = errors.New(objects[i].refusal)
+		} else if refusals[i] = m.create(ctx, objects[i]); isTransient(refusals[i]) || importer.CodeOf(refusals[i]) == 0 && refusals[i] != errNotUTF8 {
 			return refusals[i]
 		}
 		return nil
@@ -154,9 +173,9 @@ func (m *Move) defineAndCheck(ctx context.Context) ([]object, Problems, error) {
 	if err != nil {
 		return nil, nil, ofSource(err)
 	}
-	objects, err := m.definitions(ctx)
+	objects, err := m.definitions(ctx, m.source)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, ofSource(err)
 	}
 	leftovers, err := m.target.objects(ctx)
 	if err = cmp.Or(err, m.dropAll(ctx, leftovers)); err != nil {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"maps"
 	"strconv"
+
+	"github.com/varvedb/varve/internal/tool/importer"
 )
 
 // server is the source or Varve, as a client reads it.
@@ -41,9 +43,22 @@ func (s server) close() {
 	s.raw.Close()
 }
 
+func (s server) qualified(name string) string {
+	return importer.QuoteName(s.database) + "." + importer.QuoteName(name)
+}
+
 // texts returns all the rows of a query, with "" for NULL.
-func (s server) texts(ctx context.Context, query string, args ...any) (all [][]string, _ error) {
-	rows, err := s.pool.QueryContext(ctx, query, args...)
+func (s server) texts(ctx context.Context, query string, args ...any) ([][]string, error) {
+	return textsOf(ctx, s.pool, query, args...)
+}
+
+// querier is a pool or a connection.
+type querier interface {
+	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
+}
+
+func textsOf(ctx context.Context, from querier, query string, args ...any) (all [][]string, _ error) {
+	rows, err := from.QueryContext(ctx, query, args...)
 	if err != nil {
 		return nil, err
 	}

@@ -68,7 +68,7 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects []object) 
 	if err := execute(ctx, locker, statements...); err != nil && !isOfSchemaChange(err) {
 		return err
 	}
-	if now, err := m.definitions(ctx); err != nil {
+	if now, err := m.definitions(ctx, m.source); err != nil {
 		return err
 	} else if !sameDefinitions(objects, now) {
 		return fmt.Errorf("%w by a change of schema", errTryAgain)

@@ -46,13 +46,6 @@ var (
 	ofServer   = []string{"user", "role", "server", "tablespace", "logfile", "instance", "resource", "reference"}
 )
 
-func (s statement) at(i int) parse.Token {
-	if i < 0 || i >= len(s.tokens) {
-		return parse.Token{Kind: parse.Symbol}
-	}
-	return s.tokens[i]
-}
-
 // ours returns what the statement does to the database that is moving, as DDL, or "" if that is nothing.
 func (s statement) ours() (string, error) {
 	switch verb := s.at(0); {

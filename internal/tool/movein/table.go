@@ -19,6 +19,7 @@ import (
 // table is what it takes to read a table of either server by its key.
 type table struct {
 	database, name string
+	collation      string
 	columns        []column
 	key            []column // of the primary key, or else of a unique one with no NULL; none if it has neither
 	rows, rowBytes int64    // estimates
@@ -44,7 +45,7 @@ var (
 func (s server) tables(ctx context.Context) (map[string]*table, error) {
 	var listed [3][][]string
 	for i, query := range []string{
-		"SELECT TABLE_NAME, TABLE_ROWS, AVG_ROW_LENGTH FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_TYPE = 'BASE TABLE'",
+		"SELECT TABLE_NAME, TABLE_ROWS, AVG_ROW_LENGTH, TABLE_COLLATION FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_TYPE = 'BASE TABLE'",
 		`SELECT TABLE_NAME, COLUMN_NAME, DATA_TYPE, CHARACTER_SET_NAME, COLLATION_NAME, IS_NULLABLE, COLUMN_TYPE, CHARACTER_OCTET_LENGTH, EXTRA
 			FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? ORDER BY ORDINAL_POSITION`,
 		`SELECT TABLE_NAME, COLUMN_NAME, SEQ_IN_INDEX FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = ? AND NON_UNIQUE = 0
@@ -57,7 +58,7 @@ func (s server) tables(ctx context.Context) (map[string]*table, error) {
 	}
 	tables, keyParts := map[string]*table{}, map[string][][]string{}
 	for _, row := range listed[0] {
-		t := &table{database: s.database, name: row[0]}
+		t := &table{database: s.database, name: row[0], collation: row[3]}
 		t.rows, _ = strconv.ParseInt(row[1], 10, 64)
 		t.rowBytes, _ = strconv.ParseInt(row[2], 10, 64)
 		tables[catalog.Fold(t.name)] = t

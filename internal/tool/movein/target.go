@@ -13,7 +13,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/inbound"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/tool/importer"
 )
 
@@ -22,6 +21,7 @@ var (
 	ErrOpen = errors.New("the database has been imported already, and is open for writes")
 	// ErrReplaced means that another run has claimed the database.
 	ErrReplaced = errors.New("another varve import has taken over")
+	errNotUTF8  = errors.New("the definition has bytes that are not UTF-8; write them in hexadecimal")
 )
 
 // A cutover's name as an importer begins with cuttingOver. One that fails leaves the database to nobody.
@@ -153,6 +153,9 @@ func (t *target) run(ctx context.Context, step *inbound.Step, with settings) err
 }
 
 func (t *target) send(ctx context.Context, step *inbound.Step, with settings) error {
+	if step.Definition != nil && !utf8.ValidString(step.Definition.Text) { // which the step's JSON would replace
+		return errNotUTF8
+	}
 	conn, err := t.pool.Conn(ctx)
 	if err != nil {
 		return err
@@ -165,7 +168,7 @@ func (t *target) send(ctx context.Context, step *inbound.Step, with settings) er
 	}
 	statements[0] = strings.NewReplacer(`"`, "'", "'", "''").Replace(statements[0]) // the session may have ANSI_QUOTES
 	if step.Definition != nil {
-		statements, step.Definition.Text = append(statements, "USE "+name), withBytesInHex(step.Definition.Text)
+		statements = append(statements, "USE "+name)
 	}
 	for _, statement := range append(statements, string(append(step.Encode([]byte("ALTER DATABASE "+name+" APPLY IMPORT '")), '\''))) {
 		if _, err := conn.ExecContext(ctx, statement); err != nil {
@@ -173,18 +176,4 @@ func (t *target) send(ctx context.Context, step *inbound.Step, with settings) er
 		}
 	}
 	return nil
-}
-
-// withBytesInHex keeps the literals that are not UTF-8, which a step's JSON would spoil. MariaDB shows a binary default so.
-func withBytesInHex(text string) string {
-	if utf8.ValidString(text) {
-		return text
-	}
-	s, edits := statement{tokens: parse.Lex(text)}, parse.Edits{}
-	for i, t := range s.tokens {
-		if t.Kind == parse.String && !utf8.ValidString(t.Text) && s.at(i-1).Is("default", "_binary") {
-			edits[parse.Extent{Start: t.Start, End: t.End()}] = fmt.Sprintf(" x'%x'", t.Value())
-		}
-	}
-	return edits.Apply(text)
 }
