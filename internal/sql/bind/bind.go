@@ -94,7 +94,7 @@ type Options struct {
 	Params []*expr.Param
 	// Variable returns the variable of a procedure or a trigger that a name stands for, or nil.
 	Variable func(qualifier, name string) *expr.Param
-	// Star, if it is not nil, is told what each * stands for, so that CREATE VIEW can write it out.
+	// Star, if it is not nil, is told what each * stands for.
 	Star func(*sqlparser.StarExpr, []plan.Result)
 	// Rows has all the rows of an abridged INSERT.
 	Rows *parse.Rows

@@ -28,6 +28,7 @@ func (b *binder) join(s *scope, ast *sqlparser.JoinTableExpr, before tables) (pl
 	var pairs [][2]*column
 	if is("natural") || len(ast.Condition.Using) > 0 {
 		pairs = b.commonColumns(left, right, ast.Condition.Using)
+		s.meanings.noteJoin(ast, pairs)
 		for _, pair := range pairs {
 			join.On = append(join.On, must(b.build.Compare(expr.Equal, b.use(s, pair[0]), b.use(s, pair[1]))))
 		}

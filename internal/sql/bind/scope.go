@@ -79,6 +79,7 @@ type namespace struct {
 	asOf     any
 	asOfFrom *namespace // that of the query which chose the time
 	views    []string   // those that are being expanded
+	meanings *Meanings  // may be nil
 }
 
 // scope is what names mean at one place in a statement.
@@ -144,12 +145,14 @@ func (b *binder) resolve(s *scope, name *sqlparser.ColName) expr.Expr {
 	}
 	for at := s; at != nil; at = at.outer {
 		if e := b.resolveIn(at, name, at.block != s.block); e != nil {
+			s.meanings.noteName(at, name, e)
 			return e
 		}
 	}
 	// MySQL's HAVING knows only what is selected or grouped by. It does no harm to know the rest.
 	for at := s; at != nil; at = at.outer {
 		if c := at.visible.find(name, s.block.clause); c != nil {
+			s.meanings.noteName(at, name, c.Column)
 			return b.use(at, c)
 		}
 	}
@@ -223,6 +226,7 @@ func (b *binder) expandStar(s *scope, star *sqlparser.StarExpr) []*column {
 	for _, c := range columns {
 		b.use(s, c)
 	}
+	s.meanings.noteStar(star, columns)
 	if b.options.Star != nil && len(s.views) == 0 {
 		b.options.Star(star, resultsOf(columns))
 	}

@@ -79,6 +79,7 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 		order = nil // so it may name any column, as it does when an ORM counts the rows of an ordered query
 	}
 	b.noteMaterialized(q, order)
+	s.meanings.noteBlock(q)
 	if q.isGrouped() {
 		node = b.group(q, node, &having, order)
 	}

@@ -56,6 +56,8 @@ type View struct {
 	SQLMode string  `json:"sqlMode"`
 	Definer Account `json:"definer,omitzero"`
 	MadeIn  string  `json:"madeIn,omitempty"` // as in Routine
+	// Explicit says that its text names the table of every column, so that no later column can change its meaning.
+	Explicit bool `json:"explicit,omitempty"`
 	Collations
 }
 

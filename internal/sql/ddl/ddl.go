@@ -59,6 +59,8 @@ type Host interface {
 
 	// Bind binds a statement, and leaves its privileges unchecked. With options.Confined, the statement is part of stored code.
 	Bind(ctx *sql.Context, ast sqlparser.Statement, options bind.Options, in procedure.Variables) (*plan.Statement, error)
+	// Catalog finds what stored code names. With presentOnly it ignores AS OF.
+	Catalog(presentOnly bool) bind.Catalog
 	// Insert runs an INSERT that has the placeholders and variables of the running statement.
 	Insert(ctx *sql.Context, ast *sqlparser.Insert) (types.OkResult, error)
 	// WorkBytes returns the size of the node's working memory.

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -156,20 +157,21 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 		return
 	case e.View == nil:
 		r.checkGrants(c.db, n.Name)
+	default:
+		r.keepViews(c.db, n.Name)()
 	}
 	stored, final := c.checkedRoutine(n.Name, func(final *sqlparser.DDL) []plan.Privilege {
 		return must(r.host.Bind(r.ctx, final.ViewSpec.ViewExpr, c.options(), nil)).Privileges
 	})
 	query := stored.Create[final.SubStatementPositionStart:final.SubStatementPositionEnd]
-	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer, MadeIn: stored.MadeIn, Collations: stored.Collations}))
+	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer, MadeIn: stored.MadeIn, Collations: stored.Collations, Explicit: true}))
 
 	// Reading it shows whether its columns have names of their own, and whether it now contains itself.
 	reading := must(parse.ParseOne("SELECT * FROM "+quoteName(n.Name), sqlparser.ParserOptions{}))
 	must(r.host.Bind(r.ctx, reading.AST, c.options(), nil))
 }
 
-// bindView checks the query as it was sent, and writes out each *, as MySQL does, or else the
-// view would show columns that were added to its tables later.
+// bindView checks the query as it was sent, and makes its text explicit.
 func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
 	parse.Inspect(spec.ViewExpr, func(node any) {
 		column, isColumn := node.(sqlparser.ColName)
@@ -177,20 +179,8 @@ func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
 			fail(errViewVariable.New("View's SELECT contains a variable or parameter"))
 		}
 	})
-	options := c.options()
-	options.Star = func(star *sqlparser.StarExpr, columns []plan.Result) {
-		var names []string
-		for _, column := range columns {
-			names = append(names, strings.TrimPrefix(quoteName(column.Alias)+"."+quoteName(column.Name), "``."))
-		}
-		at := c.st.Stars[star]
-		c.edits[at] = strings.Join(names, ", ")
-		if at.End > 0 && !strings.HasPrefix(c.st.Text[at.Start-1:], " ") {
-			c.edits[at] = " " + c.edits[at]
-		}
-	}
-	query := must(c.host.Bind(c.ctx, spec.ViewExpr, options, nil))
-	c.authorizeMaker(query.Privileges)
+	c.authorizeMaker(must(c.host.Bind(c.ctx, spec.ViewExpr, c.options(), nil)).Privileges)
+	maps.Copy(c.edits, explicit(c.st, must(bind.MeaningsOf(c.ctx, c.host.Catalog(false), bind.ViewOf(spec, catalog.Collations{}), c.options()))))
 	c.dropModes()
 }
 

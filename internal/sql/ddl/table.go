@@ -132,7 +132,9 @@ func (r *runner) alterTable(ast *parse.AlterTable) (result types.OkResult) {
 	if renamed != n {
 		r.checkNewName(d, n.Name, renamed.Name) // before any long work
 	}
+	storeViews := r.keepViews(d, n.Name)
 	result = r.alter(t, ast.Clauses)
+	storeViews()
 	if renamed != n {
 		r.rename(d, n.Name, renamed.Name)
 	}
@@ -178,6 +180,7 @@ func (r *runner) renameTables(ast *parse.RenameTables) {
 		sameDatabase(from[0], from[i])
 	}
 	d := r.open(from[0])
+	r.keepViews(d, "")()
 	for i := range from {
 		if from[i].Name == to[i].Name && r.isTaken(d, to[i].Name) {
 			fail(errTableExists.New("Table '%s' already exists", to[i].Name))
@@ -286,7 +289,11 @@ func (r *runner) dropTable(object parse.Object, n name, alongWith map[string]boo
 		return false
 	}
 	check(err)
-	switch e := r.entry(d, n.Name); {
+	e := r.entry(d, n.Name)
+	if e.Name() != "" {
+		r.keepViews(d, "")()
+	}
+	switch {
 	case object == parse.ViewObject && e.Table != nil:
 		fail(errWrongObject.New("'%s.%s' is not VIEW", n.Database, n.Name))
 	case object == parse.ViewObject && e.View != nil:

@@ -220,7 +220,7 @@ func (g *grammar) wholeDefault() (sqlparser.Expr, precedence) {
 		return &sqlparser.Default{}, ofNot
 	}
 	of := g.defaultOf()
-	if operator, p := g.infix(); of.Qualifier.IsEmpty() && (p < ofComparison || operator == "is") {
+	if operator, p := g.infix(); of.Qualifier.IsEmpty() && !g.inView() && (p < ofComparison || operator == "is") {
 		return &sqlparser.Default{ColName: of.Name.String()}, ofComparison
 	}
 	return of, ofCollate

@@ -2,6 +2,7 @@ package parse
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
@@ -14,6 +15,7 @@ type joinStep struct {
 	kind      string
 	table     sqlparser.TableExpr
 	condition sqlparser.JoinCondition
+	at        Extent
 
 	span  int // of a join: how many steps later its condition comes, or zero if it has none
 	spare int // of a condition: how many, from this one on, are left for the joins before it
@@ -42,11 +44,12 @@ func (g *grammar) tables() sqlparser.TableExprs {
 	first, steps := g.table(), g.joinSteps()
 	g.ascend(outer)
 	g.require(pairConditions(steps))
-	return joinTrees(first, steps)
+	return g.joinTrees(first, steps)
 }
 
 func (g *grammar) joinSteps() (steps []joinStep) {
 	for open := 0; ; {
+		first := g.next
 		step := joinStep{kind: g.joinKind()}
 		switch {
 		case step.kind != "":
@@ -62,6 +65,7 @@ func (g *grammar) joinSteps() (steps []joinStep) {
 		if step.takesCondition() {
 			open++
 		}
+		step.at = g.since(first)
 		steps = append(steps, step)
 	}
 }
@@ -117,7 +121,7 @@ func countSpare(steps []joinStep) {
 	}
 }
 
-func joinTrees(first sqlparser.TableExpr, steps []joinStep) sqlparser.TableExprs {
+func (g *grammar) joinTrees(first sqlparser.TableExpr, steps []joinStep) sqlparser.TableExprs {
 	trees := sqlparser.TableExprs{first}
 	for ; len(steps) > 0; steps = steps[steps[0].span+1:] {
 		step, left := steps[0], &trees[len(trees)-1]
@@ -127,12 +131,18 @@ func joinTrees(first sqlparser.TableExpr, steps []joinStep) sqlparser.TableExprs
 		}
 		join := &sqlparser.JoinTableExpr{LeftExpr: *left, Join: step.kind, RightExpr: step.table, Condition: steps[step.span].condition}
 		if step.span > 1 && step.needsCondition() {
-			join.RightExpr = joinTrees(step.table, steps[1:step.span])[0]
+			join.RightExpr = g.joinTrees(step.table, steps[1:step.span])[0]
 		} else if step.span > 1 { // even a JOIN b, c ON x, which MySQL refuses
-			join.RightExpr = &sqlparser.ParenTableExpr{Exprs: joinTrees(step.table, steps[1:step.span])}
+			join.RightExpr = &sqlparser.ParenTableExpr{Exprs: g.joinTrees(step.table, steps[1:step.span])}
 		}
 		if step.kind == sqlparser.StraightJoinStr && (step.span > 1 || join.Condition.Using != nil) {
 			join.Join = sqlparser.JoinStr // no answer depends on the order of the tables
+		}
+		if strings.HasPrefix(step.kind, "natural") {
+			g.place(join, Extent{step.at.Start, step.at.Start + len("natural")})
+			g.place(&join.Condition, Extent{step.at.End, step.at.End})
+		} else if step.span > 0 {
+			g.place(&join.Condition, steps[step.span].at)
 		}
 		*left = join
 	}

@@ -102,8 +102,11 @@ func (g *grammar) routineName() sqlparser.ProcedureName {
 
 // columnName parses the name of a column or of a variable.
 func (g *grammar) columnName() *sqlparser.ColName {
+	first := g.next
 	p := g.path(3)
-	return &sqlparser.ColName{Qualifier: tableNamed(p[2], p[1]), Name: sqlparser.NewColIdent(p[0])}
+	name := &sqlparser.ColName{Qualifier: tableNamed(p[2], p[1]), Name: sqlparser.NewColIdent(p[0])}
+	g.place(name, g.since(first))
+	return name
 }
 
 // startsClause reports whether a word that is not reserved comes next as a keyword, and not as an alias.

@@ -125,11 +125,14 @@ func lastClauses(q sqlparser.SelectStatement) (**sqlparser.Into, **sqlparser.Loc
 	return &block.Into, &block.Lock
 }
 
+// ImpliedAlias is that of a derived table which a statement's text does not have.
+const ImpliedAlias = "varve:query"
+
 // selectAll returns SELECT * FROM (rows).
 func selectAll(rows sqlparser.SimpleTableExpr) *sqlparser.Select {
 	return &sqlparser.Select{
 		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}},
-		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: rows, As: sqlparser.NewTableIdent("varve:query")}},
+		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: rows, As: sqlparser.NewTableIdent(ImpliedAlias)}},
 	}
 }
 
@@ -167,7 +170,9 @@ func (g *grammar) queryTerm() sqlparser.SelectStatement {
 	}
 	outer, block := g.descend(1), &sqlparser.Select{}
 	if g.expect("select", "table") == "table" {
-		block.SelectExprs, block.From = sqlparser.SelectExprs{&sqlparser.StarExpr{}}, g.from()
+		star := &sqlparser.StarExpr{}
+		g.place(star, g.since(g.next-1))
+		block.SelectExprs, block.From = sqlparser.SelectExprs{star}, g.from()
 	} else {
 		block.QueryOpts, block.SelectExprs = g.selectOptions(), separated(g, g.selectItem)
 		g.into(&block.Into)
@@ -220,9 +225,7 @@ func (g *grammar) selectOptions() (o sqlparser.QueryOpts) {
 func (g *grammar) selectItem() sqlparser.SelectExpr {
 	first, concats := g.next, len(g.concats)
 	if star := g.star(); star != nil {
-		if g.statement.Stars != nil {
-			g.statement.Stars[star] = g.since(first)
-		}
+		g.place(star, g.since(first))
 		return star
 	}
 	item := &sqlparser.AliasedExpr{Expr: g.expr()}
@@ -230,6 +233,7 @@ func (g *grammar) selectItem() sqlparser.SelectExpr {
 		item.As = sqlparser.NewColIdent(g.identifierOrText())
 	}
 	item.InputExpression = g.textSince(first)
+	g.place(item, g.since(first))
 	if len(g.concats) > concats && item.As.IsEmpty() {
 		g.keepName(item.InputExpression)
 	}

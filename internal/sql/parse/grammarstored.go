@@ -12,7 +12,7 @@ import (
 // storedCode parses a statement that makes a view, a trigger, a procedure or a function, and gives the statement its Header.
 func (g *grammar) storedCode() sqlparser.Statement {
 	h, view := &Header{}, &sqlparser.ViewSpec{}
-	g.statement.header, g.statement.Stars = h, map[*sqlparser.StarExpr]Extent{}
+	g.statement.header = h
 	verb := g.expect("create or replace", "create", "alter")
 	if g.take("algorithm =") {
 		view.Algorithm = g.spelling("undefined", "merge", "temptable")
@@ -87,6 +87,7 @@ func (g *grammar) body(ddl *sqlparser.DDL, parse func()) {
 func (g *grammar) view(ddl *sqlparser.DDL, view *sqlparser.ViewSpec) {
 	ddl.ViewSpec, view.Columns = view, g.optionalColumns(g.targetColumn)
 	g.expect("as")
+	g.statement.Places = map[sqlparser.SQLNode]Extent{}
 	closing := g.closing(g.next)
 	g.body(ddl, func() { view.ViewExpr = g.query() })
 	if closing == g.next-1 {
@@ -98,6 +99,14 @@ func (g *grammar) view(ddl *sqlparser.DDL, view *sqlparser.ViewSpec) {
 			view.CheckOption = sqlparser.ViewCheckOptionLocal
 		}
 		g.expect("check option")
+	}
+}
+
+func (g *grammar) inView() bool { return g.statement != nil && g.statement.Places != nil }
+
+func (g *grammar) place(node sqlparser.SQLNode, at Extent) {
+	if g.inView() {
+		g.statement.Places[node] = at
 	}
 }
 

@@ -51,7 +51,9 @@ type Statement struct {
 
 	// These are kept for a statement that defines something, as its tree leaves much out.
 	Tokens []Token
-	Stars  map[*sqlparser.StarExpr]Extent
+	// Places says where a view's text has each *, selected expression, column's name and
+	// *JoinCondition. A join's own place is that of the word NATURAL, and the place of the * in TABLE t is that word.
+	Places map[sqlparser.SQLNode]Extent
 	User   UserChanges
 	header *Header
 

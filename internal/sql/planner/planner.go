@@ -40,10 +40,10 @@ type source struct {
 
 	values []any // of its placeholders
 	types  []sql.Type
-	rows   *parse.Rows                              // of an abridged INSERT
-	show   *parse.Show                              // if ast is its query
-	locals procedure.Variables                      // nil outside a routine
-	star   func(*sqlparser.StarExpr, []plan.Result) // see bind.Options; may be nil
+	rows   *parse.Rows         // of an abridged INSERT
+	show   *parse.Show         // if ast is its query
+	locals procedure.Variables // nil outside a routine
+
 }
 
 // Input is a statement with what it is given.
@@ -124,7 +124,7 @@ func (pl *Planner) Bind(ctx *sql.Context, in *Input, ast sqlparser.Statement, op
 	if err != nil {
 		return nil, err
 	}
-	src.key.database, src.star = options.Database, options.Star
+	src.key.database = options.Database
 	if options.Confined {
 		src.key.confined, src.stored, src.locals = true, true, locals
 	}
@@ -305,9 +305,6 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 		for _, column := range columns {
 			starred.AddString(column.Name)
 		}
-	}
-	if src.star != nil {
-		options.Star = src.star
 	}
 	if q.Statement, err = bind.Statement(ctx, names, src.ast, options); err != nil {
 		return nil, nil, err

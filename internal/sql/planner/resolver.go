@@ -26,6 +26,11 @@ type resolver struct {
 	unhidden     []*storage.Table // the temporary tables whose names have also meant something else
 }
 
+// Catalog finds what stored code names. With presentOnly it ignores AS OF.
+func (pl *Planner) Catalog(presentOnly bool) bind.Catalog {
+	return &resolver{planner: pl, query: &Query{}, presentOnly: presentOnly, ofStoredCode: true}
+}
+
 // Relation implements bind.Catalog.
 func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, error) {
 	pl := c.planner

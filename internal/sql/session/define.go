@@ -157,6 +157,10 @@ func (h *definitionHost) Bind(ctx *sql.Context, ast sqlparser.Statement, options
 	return h.planner.Bind(ctx, &h.req.Input, ast, options, in)
 }
 
+func (h *definitionHost) Catalog(presentOnly bool) bind.Catalog {
+	return h.planner.Catalog(presentOnly)
+}
+
 func (h *definitionHost) Insert(ctx *sql.Context, ast *sqlparser.Insert) (types.OkResult, error) {
 	q, env, err := h.planner.Plan(ctx, &h.req.Input, ast, -1)
 	if err != nil {

@@ -95,6 +95,9 @@ func UnparsableRoutine(of parse.Object, name string, refusal error) error {
 		of, name, strings.ToUpper(string(of)), quoteName(name), sqlerr.Translate(refusal).Message)
 }
 
+// IsUnparsable reports whether an error is an UnparsableRoutine.
+func IsUnparsable(err error) bool { return errUnparsableView.Is(err) || errUnparsableProcedure.Is(err) }
+
 func parseTrigger(r catalog.Routine) *Trigger {
 	ddl, treeBytes, err := parseDefinition(r.Create, r.SQLMode)
 	if err == nil {

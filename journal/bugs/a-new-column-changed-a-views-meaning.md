@@ -1,0 +1,11 @@
+# A new column changed a view's meaning
+
+- **Found by** an independent tester.
+- **How it showed.** A view had `NOT EXISTS (SELECT 1 FROM blocked WHERE customer_id = id)`. Once `blocked` gained an `id`, it returned the blocked customer. A view with a join got 1052, and dumps then failed.
+- **Cause.** A view is stored as text, and bound at each use. Only `*` was written out. The same held for `NATURAL JOIN`, `USING`, `TABLE t`, `DEFAULT(c)` and an alias in `GROUP BY`.
+- **Fix.** The binder reports what each name meant (`bind.MeaningsOf`), and `ddl/viewnames.go` writes that into the text. An expression that is edited keeps its old text as its name.
+  A view of an earlier release is rewritten in the same way, in the transaction of the first `ALTER`, `RENAME`, `DROP` or `CREATE OR REPLACE VIEW` that could affect it.
+- **Tests.** `TestAViewKeepsItsMeaningWhenItsTablesGainColumns` has 28 queries, new and old, under four ways of changing a table. `TestAnEarlierViewKeepsItsMeaningWhenAViewUnderItIsReplaced`.
+- **Cost.** Those statements scan the catalog once. `SHOW CREATE VIEW` shows the qualified text, as MySQL's does. A view has one more optional field, which 0.3.0 ignores.
+- **Wrong guess.** I began by having `varve upgrade` rewrite old views. That comes too late for DDL during a roll, misses restores to earlier times, and fails on a read-only database.
+- **Not covered.** An alias that is used inside a larger expression of `ORDER BY` or `GROUP BY`, or in a subquery, stays a bare name, as in MySQL's own stored text. DDL that an owner of 0.3.0 runs during a roll has that release's fault.
