@@ -102,23 +102,39 @@ func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err err
 		return cfg, usageError("--zone takes up to 63 letters, digits, dots, hyphens and underscores")
 	case cfg.LinkMbits < 1 || cfg.LinkMbits > 1e7:
 		return cfg, usageError("--link-speed must be from 1 to 10000000")
-	case o.etcdCA == "" && o.etcdCert == "" && o.etcdKey == "":
-		return cfg, nil
 	}
-	cfg.Etcd.TLS = new(tls.Config)
+	cfg.Etcd.TLS, err = o.loadEtcdTLS(pairs)
+	return cfg, err
+}
+
+// loadEtcdTLS refuses what etcd's client would silently send in clear. That goes by the first address alone.
+func (o clusterOptions) loadEtcdTLS(pairs *keyPairs) (config *tls.Config, err error) {
+	given := o.etcdCA != "" || o.etcdCert != "" || o.etcdKey != ""
+	wanted, inClear := given, false
+	for _, address := range o.Etcd.Endpoints {
+		scheme, _, _ := strings.Cut(strings.ToLower(address), ":")
+		secure := scheme == "https" || scheme == "unixs"
+		wanted, inClear = wanted || secure, inClear || scheme == "http" || !secure && !given
+	}
+	if wanted && inClear {
+		return nil, usageError("to reach etcd with TLS, give --etcd https:// for every address")
+	} else if !given {
+		return nil, nil
+	}
+	config = new(tls.Config)
 	if o.etcdCA != "" {
-		if cfg.Etcd.TLS.RootCAs, err = loadAuthorities(o.etcdCA); err != nil {
-			return cfg, err
+		if config.RootCAs, err = loadAuthorities(o.etcdCA); err != nil {
+			return nil, err
 		}
 	}
 	if o.etcdCert != "" || o.etcdKey != "" {
 		pair, err := pairs.load(o.etcdCert, o.etcdKey)
 		if err != nil {
-			return cfg, fmt.Errorf("--etcd-cert and --etcd-key: %w", err)
+			return nil, fmt.Errorf("--etcd-cert and --etcd-key: %w", err)
 		}
-		cfg.Etcd.TLS.GetClientCertificate = pair.forClient
+		config.GetClientCertificate = pair.forClient
 	}
-	return cfg, nil
+	return config, nil
 }
 
 func checkSecret(variable, secret string) error {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/go-sql-driver/mysql"
@@ -109,4 +111,14 @@ func classifyAnswer(err error, answer *mysql.MySQLError) failure {
 		return failure{said, exitUnavailable, "Try again. If this lasts, see the node's log."}
 	}
 	return failure{said, exitFailed, ""}
+}
+
+// abortOnCrash has a crash end the process with SIGABRT. Go's own status is exitUsage, after which a supervisor rightly gives up.
+// No core is dumped unless GOTRACEBACK asks, as that would hold rows and secrets, and delay the restart.
+func abortOnCrash() error {
+	if os.Getenv("GOTRACEBACK") == "crash" {
+		return nil
+	}
+	debug.SetTraceback("crash")
+	return syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{})
 }

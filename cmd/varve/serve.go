@@ -160,6 +160,9 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	if options.longQueryTime < 0 || variable.SetSlowAfter(options.longQueryTime) != nil {
 		return usageError("--long-query-time must be between 0 and a year")
 	}
+	if err := abortOnCrash(); err != nil {
+		return err
+	}
 	cfg := options.Config
 	if options.askNTP && cfg.Clock == nil {
 		cfg.Clock = clock.NTP{}

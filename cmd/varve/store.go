@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,10 +19,12 @@ const (
 	firstAnswerLimit = 30 * time.Second
 )
 
-// openStore sends nothing, so if it fails the URL or the credentials' settings are wrong.
+// openStore sends the store nothing, but may ask for credentials.
 func openStore(ctx context.Context, url string) (objstore.Bucket, error) {
 	bucket, err := stores.Open(ctx, url)
-	if err != nil {
+	if errors.Is(err, objstore.ErrNoCredentials) {
+		return nil, failure{error: err, status: exitUnavailable}
+	} else if err != nil {
 		return nil, usageError("%w", err)
 	}
 	return bucket, nil

@@ -35,6 +35,8 @@ var (
 	ErrNotFound = errors.New("object not found")
 	// ErrThrottled asks for fewer requests.
 	ErrThrottled = errors.New("store is throttling")
+	// ErrNoCredentials means that a store could not be opened for want of credentials. Their issuer may only be down.
+	ErrNoCredentials = errors.New("no credentials")
 	// ErrRejected means that trying again is unlikely to help: the credentials are
 	// wrong, the bucket is missing, or the request is not supported.
 	ErrRejected = errors.New("store rejected the request")

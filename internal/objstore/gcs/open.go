@@ -12,6 +12,7 @@ import (
 	"cloud.google.com/go/auth/credentials"
 	"cloud.google.com/go/auth/httptransport"
 	"google.golang.org/api/option"
+
 	// Google's larger client is a layer over this one, which never retries unasked. See journal/gcs-and-azure.md.
 	storage "google.golang.org/api/storage/v1"
 
@@ -61,7 +62,7 @@ func (b *bucket) connect(ctx context.Context, endpoint string, authenticate bool
 		DisableTelemetry:      true,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("no Google credentials: set GOOGLE_APPLICATION_CREDENTIALS, or give the machine a service account: %w", err)
+		return nil, fmt.Errorf("%w for Google: set GOOGLE_APPLICATION_CREDENTIALS, or give the machine a service account: %w", objstore.ErrNoCredentials, err)
 	}
 	service, err := storage.NewService(ctx, option.WithHTTPClient(client), option.WithEndpoint(endpoint+"/storage/v1/"))
 	if err != nil {

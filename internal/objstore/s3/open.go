@@ -3,7 +3,6 @@ package s3
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -69,7 +68,7 @@ func (b *bucket) Address() string {
 	return aws.ToString(b.client.Options().BaseEndpoint) + " s3://" + b.name + "/" + b.prefix
 }
 
-var errNoCredentials = errors.New("no AWS credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give the machine a role")
+var errNoCredentials = fmt.Errorf("%w for AWS: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give the machine a role", objstore.ErrNoCredentials)
 
 func (b *bucket) configure(o *sdk.Options) {
 	if b.endpoint != "" {
