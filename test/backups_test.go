@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/varvedb/varve/internal/lab/localcluster"
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
@@ -235,7 +236,7 @@ func TestRecoveryFromAReplicatedBucketSaysWhatWasLost(t *testing.T) {
 		return err
 	}))
 	target := startSite(t)
-	target.varve(0, `is lost, since it needs \S+/blob/.*accounts are ready`, "recover", "--all", "--from", "file://"+dir)
+	target.varve(1, `accounts are ready.*is lost, since it needs \S+/blob/.*so keep`, "recover", "--all", "--from", "file://"+dir)
 	expectPhotos(t, target.root, "shop.photo", "fern")
 	target.commit("DROP USER clerk")
 }
@@ -283,6 +284,39 @@ func TestRecoveryOfEverythingToATimeHasWhatWasDroppedSince(t *testing.T) {
 	west.commit("DROP USER clerk")
 }
 
+func TestRecoveryOfEverythingHasTheNamesAccountsAndSettingsOfOneTime(t *testing.T) {
+	t.Parallel()
+	east, west, url := startSite(t), startSite(t), "file://"+t.TempDir()
+	east.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE USER fired")
+	east.varve(0, "", "backup", "--all", "--to", url)
+	east.commit("CALL varve.branch('shop', 'next')", "CALL varve.replace_database('next', 'shop')", addPhoto("shop", "fern"),
+		"DROP USER fired", "CREATE USER hired", "ALTER DATABASE shop READ ONLY = 1", "SET GLOBAL super_read_only = ON")
+	at := time.Now().Format(time.RFC3339Nano)
+	east.commit("SET GLOBAL read_only = OFF", "ALTER DATABASE shop READ ONLY = 0", "DROP DATABASE shop", "DROP USER hired")
+	east.varve(0, "", "backup", "--all", "--to", url)
+
+	west.varve(0, "recovering to 2.*nothing more is needed", "recover", "--all", "--from", url, "--to", at)
+	expectPhotos(t, west.root, "shop.photo", "fern")
+	var got string
+	must(t, west.root.QueryRow("SELECT CONCAT(@@GLOBAL.super_read_only, GROUP_CONCAT(user)) FROM mysql.user WHERE user LIKE '%ired'").Scan(&got))
+	west.commit("SET GLOBAL read_only = OFF")
+	if _, err := west.root.Exec(addPhoto("shop", "moss")); got != "1hired" || err == nil {
+		t.Errorf("the mode and the users are %q, and a write gave %v", got, err)
+	}
+	west.varve(0, "", "recover", "shop", "--from", url, "--to", at, "--as", "moved")
+	west.commit(addPhoto("moved", "moss"))
+}
+
+func TestAnAgeIsFixedOnceForARecoveryOfEverything(t *testing.T) {
+	t.Parallel()
+	dir, s := unzipped(t, "testdata/backup-0.3.0.zip"), startSite(t)
+	out, _ := s.rig.Command("admin", "recover", "--all", "--from", "file://"+dir+"/vault", "--to", "3650d", "--server", s.MySQL).CombinedOutput()
+	times := regexp.MustCompile(`\S+ is outside the periods`).FindAllString(string(out), -1)
+	if len(times) == 0 || !strings.Contains(string(out), "recovering to "+strings.Fields(times[0])[0]) {
+		t.Errorf("the accounts and the databases were asked for at different times:\n%s", out)
+	}
+}
+
 func TestAClusterIsNotBackedUpIntoItsOwnStore(t *testing.T) {
 	t.Parallel()
 	own := "file://" + t.TempDir() + "/store"
@@ -304,7 +338,8 @@ func TestABackupThatIsScatteredOverTheNodesFails(t *testing.T) {
 		s = site{t, rig, node, clustertest.Connect(t, node.MySQL, "")}
 		s.commit("CREATE DATABASE IF NOT EXISTS shop")
 	}
-	s.varve(0, "", "move", "shop", "--to", "one")
+	s.varve(0, "", "move", "mysql", "--to", "one") // whose owner backs up the accounts
+	s.varve(0, "", "move", "shop", "--to", "two")
 	for _, follow := range []string{"--follow=false", "--follow"} {
 		out, err := rig.Command("admin", "backup", "--all", follow, "--to", "file:///proc/self/cwd/vault", "--server", s.MySQL).CombinedOutput()
 		if err == nil || !strings.Contains(string(out), "not the same directory") {

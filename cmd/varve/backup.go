@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +23,8 @@ import (
 // A backup that follows begins a round this often, or half as often while it finds nothing new.
 const roundEvery = 5 * time.Second
 
+var noProcedure = sqlerr.Code{Number: 1305}
+
 // backupRun is one run of varve backup.
 type backupRun struct {
 	cmd        *cobra.Command
@@ -29,6 +34,11 @@ type backupRun struct {
 	worked     atomic.Bool            // some call has, so the command line is right
 	mark       atomic.Pointer[string] // the first that a node has seen: see backup.Store.Mark
 	scattered  atomic.Bool            // some node has seen another
+
+	workers  sync.WaitGroup
+	departed sync.Map // has a key for each departure that has been given a worker
+	mu       sync.Mutex
+	failures []error // of the workers
 }
 
 func newBackupCommand() *cobra.Command {
@@ -97,7 +107,8 @@ func urlForNodes(url string) (string, error) {
 func (b *backupRun) call(ctx context.Context, subject, name string, args ...any) ([]map[string]string, error) {
 	rows, err := b.admin.insist(ctx, func(err error, failingFor time.Duration) bool {
 		again := isFailover(err, failingFor) ||
-			b.follow && !hasCode(err, sqlerr.UnknownDatabase) && (b.worked.Load() || classify(err).status != exitUsage && !hasCode(err, sqlerr.Unsupported))
+			b.follow && !hasCode(err, sqlerr.UnknownDatabase) && !hasCode(err, noProcedure) &&
+				(b.worked.Load() || classify(err).status != exitUsage && !hasCode(err, sqlerr.Unsupported))
 		if again {
 			b.cmd.PrintErrf("%s: trying again: %v\n", subject, classify(err))
 		}
@@ -113,7 +124,38 @@ func (b *backupRun) call(ctx context.Context, subject, name string, args ...any)
 	return rows, err
 }
 
-// leave makes a last round for a database that has lost its name, so that it is not thought to lag.
+// seeOff starts a last round for each database that has lost a name, or with "" has been dropped, since the backup began.
+func (b *backupRun) seeOff(ctx context.Context, name string) error {
+	departures, err := b.call(ctx, "dropped databases", "backup_departures", name, b.to)
+	if hasCode(err, noProcedure) { // a node of 0.3.0 has answered, during an upgrade
+		return nil
+	}
+	for _, d := range departures {
+		if _, begun := b.departed.LoadOrStore(d["id"]+d["until"], true); !begun {
+			b.workers.Go(func() {
+				subject := fmt.Sprintf("the earlier %s, %s", d["name"], d["id"])
+				if _, err := b.call(ctx, subject, "backup_last_round", d["id"], b.to, b.retain, d["until"]); err != nil {
+					b.fail(subject, err)
+				}
+			})
+		}
+	}
+	return err
+}
+
+func (b *backupRun) fail(subject string, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.failures = append(b.failures, fmt.Errorf("%s: %v", subject, classify(err)))
+}
+
+// wait returns the failures of the workers, once all have ended.
+func (b *backupRun) wait(ctx context.Context) error {
+	b.workers.Wait()
+	return cmp.Or(ctx.Err(), errors.Join(b.failures...))
+}
+
+// leave stops following a database that has lost its name, so that it is not thought to lag.
 func (b *backupRun) leave(ctx context.Context, id string) {
 	b.admin.insist(ctx, isFailover, "backup", id, b.to, b.retain)
 }
@@ -153,7 +195,14 @@ func (b *backupRun) one(ctx context.Context, database string) (any, string, erro
 		rows, _ := b.admin.call(ctx, "backup_progress", database, b.to)
 		return describeCopying(rows)
 	})()
-	err := b.rounds(ctx, func() ([]map[string]string, error) { return b.round(ctx, database, database) }, func(row map[string]string) {
+	round := func() ([]map[string]string, error) {
+		rows, err := b.round(ctx, database, database)
+		if err != nil {
+			return nil, err
+		}
+		return rows, b.seeOff(ctx, database)
+	}
+	err := b.rounds(ctx, round, func(row map[string]string) {
 		before := last.Swap(&row)
 		if before != nil && (*before)["id"] != row["id"] {
 			go b.leave(ctx, (*before)["id"])
@@ -162,6 +211,9 @@ func (b *backupRun) one(ctx context.Context, database string) (any, string, erro
 			b.cmd.PrintErrf("%s; %v behind\n", describeRound(row), lagOf(row).Round(100*time.Millisecond))
 		}
 	})
+	if err == nil {
+		err = b.wait(ctx)
+	}
 	if err != nil {
 		return nil, "", err
 	}

@@ -1,14 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/varvedb/varve/internal/base/clock"
 )
@@ -17,34 +14,43 @@ import (
 // about two seconds, so a thousand databases each have one every twenty.
 const parallelDatabases = 100
 
+// mostPasses bounds a run that does not follow, in a cluster where databases keep being made.
+const mostPasses = 3
+
 // fleetBackup is the state of varve backup --all.
 type fleetBackup struct {
 	*backupRun
-	followers sync.WaitGroup
-	stops     map[string]context.CancelFunc // by ID
+	stops map[string]context.CancelFunc // by ID
 
-	mu       sync.Mutex
-	rounds   map[string]map[string]string // the last of each database, by ID; nil before the first
-	failures []error
-	said     string
+	// These are guarded by mu.
+	rounds map[string]map[string]string // the last of each database, by ID; nil before the first
+	said   string
 }
 
-// everything records the accounts and the list of databases, and gives each database a goroutine.
+// everything backs up the names and accounts, and gives each database a goroutine. Without --follow it does
+// that again when they have ended, since a cluster can be recovered only to the times whose names are known.
 func (b *backupRun) everything(ctx context.Context) (any, string, error) {
 	f := &fleetBackup{backupRun: b, stops: map[string]context.CancelFunc{}, rounds: map[string]map[string]string{}}
 	defer showProgress(b.cmd, f.describe)()
-	defer f.followers.Wait()
+	defer f.workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for more := true; more; more = b.follow && clock.Sleep(ctx, 2*roundEvery) == nil {
+	for pass, more := 1, true; more; pass++ {
 		databases, err := b.call(ctx, "the accounts", "backup_accounts", b.to, b.mode())
 		if err != nil {
 			return nil, "", err
 		}
-		f.keepTo(ctx, databases)
+		anyNew := f.keepTo(ctx, databases)
+		if err := b.seeOff(ctx, ""); err != nil {
+			return nil, "", err
+		} else if b.follow {
+			more = clock.Sleep(ctx, roundEvery) == nil
+		} else {
+			f.workers.Wait()
+			more = anyNew && pass < mostPasses
+		}
 	}
-	f.followers.Wait()
-	if err := cmp.Or(ctx.Err(), errors.Join(f.failures...)); err != nil {
+	if err := f.wait(ctx); err != nil {
 		return nil, "", err
 	}
 	rounds := slices.SortedFunc(maps.Values(f.rounds), func(a, b map[string]string) int { return strings.Compare(a["name"], b["name"]) })
@@ -52,21 +58,22 @@ func (b *backupRun) everything(ctx context.Context) (any, string, error) {
 }
 
 // keepTo starts on the databases that are new, and stops following those that have been dropped.
-func (f *fleetBackup) keepTo(ctx context.Context, databases []map[string]string) {
+func (f *fleetBackup) keepTo(ctx context.Context, databases []map[string]string) (anyNew bool) {
 	dropped := maps.Clone(f.stops)
 	for _, d := range databases {
 		delete(dropped, d["id"])
 		if f.stops[d["id"]] == nil {
 			ctx, stop := context.WithCancel(ctx)
-			f.stops[d["id"]] = stop
-			f.followers.Go(func() { f.backUp(ctx, d["name"], d["id"]) })
+			f.stops[d["id"]], anyNew = stop, true
+			f.workers.Go(func() { f.backUp(ctx, d["name"], d["id"]) })
 		}
 	}
 	for id, stop := range dropped {
 		stop()
 		delete(f.stops, id)
-		f.followers.Go(func() { f.leave(ctx, id) })
+		f.workers.Go(func() { f.leave(ctx, id) })
 	}
+	return anyNew
 }
 
 func (f *fleetBackup) backUp(ctx context.Context, name, id string) {
@@ -78,10 +85,10 @@ func (f *fleetBackup) backUp(ctx context.Context, name, id string) {
 	report(nil)
 	err := f.backupRun.rounds(ctx, func() ([]map[string]string, error) { return f.round(ctx, name, id) }, report)
 	if err != nil {
+		f.fail(name, err)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.rounds, id)
-		f.failures = append(f.failures, fmt.Errorf("%s: %v", name, classify(err)))
 	}
 }
 

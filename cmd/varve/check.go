@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,25 +96,23 @@ the same command goes on from where it was.`,
 
 // checkNamed checks a database or, if the store has none of that name, its backup.
 func checkNamed(ctx context.Context, env *db.Env, store *backup.Store, name string, deep bool, resume string) (check.Report, error) {
-	backups, err := store.Find(ctx, name)
-	if err != nil {
-		return check.Report{}, err
-	}
 	id, err := check.Find(ctx, env, name)
-	if err == nil && len(backups) > 0 { // an ID is found anywhere
-		_, err = manifest.Peek(ctx, env.Store, id, 1)
-	}
 	switch {
 	case err == nil && resume != "":
 		return check.Resume(ctx, env, id, deep, resume)
 	case err == nil:
 		return check.Run(ctx, env, id, deep)
-	case len(backups) == 0 || base.IsCorruption(err):
+	case base.IsCorruption(err):
 		return check.Report{}, err
+	}
+	switch found, failure := store.Find(ctx, name, backup.End, backup.Glance); {
+	case found.Manifest == nil:
+		return check.Report{}, cmp.Or(failure, err)
 	case resume != "":
 		return check.Report{}, usageError("the check of a backup cannot be resumed")
+	default:
+		return check.RunBackup(ctx, env, store, found.Manifest, deep)
 	}
-	return check.RunBackup(ctx, env, store, backups[len(backups)-1], deep)
 }
 
 func describeCheck(r check.Report) string {

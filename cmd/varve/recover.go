@@ -3,7 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"strings"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -32,6 +33,8 @@ rest, through any failover, whether or not this command stays to say so. Until t
 
 STORE_URL may also be a cluster's bucket that something else has replicated, in any order. Stop the
 replication first. NEW then has the last commit that is whole there, and the command says what is lost.
+
+Whatever cannot be recovered is named, and the status is then 1, even if the rest is serving.
 
 With --all in place of DB and --as, it recovers the accounts, and every database under its own name.
 It leaves alone those that this cluster has already, so if it is interrupted, run it again.
@@ -71,12 +74,30 @@ Grants that would reach those are left out, and listed.`,
 		if row["grants"] != "" {
 			text += "\nthe source had these grants, which have not been made here:\n" + row["grants"]
 		}
-		return row, text + r.describeNeed(), r.await(cmd.Context(), row)
+		return r.conclude(row, text, lossOf(row), r.await(cmd.Context(), row))
 	})
 }
 
-func (r *recoveryRun) begin(ctx context.Context, database, as string) (map[string]string, error) {
-	rows, err := r.admin.call(ctx, "recover", database, r.from, as, r.to, map[bool]string{true: "read-only"}[r.readOnly])
+// conclude fails a recovery that lacks anything, after it has said what is ready.
+func (r *recoveryRun) conclude(result any, ready string, failures ...error) (any, string, error) {
+	if err := errors.Join(failures...); err != nil {
+		asJSON, _ := r.cmd.Flags().GetBool("json")
+		return nil, "", errors.Join(err, printResult(r.cmd, asJSON, result, ready), fmt.Errorf("the recovery is not whole, so keep %s", r.from))
+	}
+	return result, ready + r.describeNeed(), nil
+}
+
+func lossOf(recovered map[string]string) error {
+	if recovered["lost"] == "" {
+		return nil
+	}
+	return fmt.Errorf("%s: %s", recovered["name"], recovered["lost"])
+}
+
+func (r *recoveryRun) mode() string { return map[bool]string{true: "read-only"}[r.readOnly] }
+
+func (r *recoveryRun) begin(ctx context.Context, database, as string, settings ...any) (map[string]string, error) {
+	rows, err := r.admin.call(ctx, "recover", append([]any{database, r.from, as, r.to, r.mode()}, settings...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -116,5 +137,5 @@ func (r *recoveryRun) describeNeed() string {
 
 func describeRecovery(row map[string]string) string {
 	_, text, _ := describeCopy([]map[string]string{row}, nil)
-	return strings.TrimSpace(text + "\n" + row["lost"])
+	return text
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,53 +11,55 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/backup"
-	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/server"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // everything is varve recover --all. One database that cannot be recovered keeps no other from serving.
 func (r *recoveryRun) everything(ctx context.Context) (any, string, error) {
-	var roster struct {
-		backup.Roster
-		account.Adoption
-	}
-	if err := r.admin.callForJSON(ctx, &roster, "recover_accounts", r.from, r.to); err != nil {
+	var plan server.RecoveryPlan
+	if err := r.admin.callForJSON(ctx, &plan, "recover_accounts", r.from, r.to, r.mode()); err != nil {
 		return nil, "", err
 	}
-	for _, omission := range roster.Omissions { // at once, since another run would not know
+	r.to = plan.At
+	if r.to != "" {
+		r.cmd.PrintErrln("recovering to " + r.to + ": give that time if you run this again")
+	}
+	for _, omission := range plan.Omissions { // at once, since another run would not know
 		r.cmd.PrintErrln(omission)
 	}
-	if err := r.execute(ctx, roster.Settings); err != nil { // first, or a shorter retention would apply
+	if err := r.execute(ctx, plan.Settings); err != nil { // first, or a shorter retention would apply
 		return nil, "", err
 	}
-	recovered, lines, failures := r.beginAll(ctx, roster.Databases)
-	lines = append(lines, fmt.Sprintf("%d new accounts are ready", roster.Made))
-	failures = append(failures, r.await(ctx, recovered...))
-	text, err := strings.Join(slices.DeleteFunc(lines, func(line string) bool { return line == "" }), "\n"), errors.Join(failures...)
-	if err != nil {
-		r.cmd.PrintErrln(text)
+	recovered, lines, failures := r.beginAll(ctx, plan.Databases, plan.Own)
+	lines = append(slices.DeleteFunc(lines, func(line string) bool { return line == "" }), fmt.Sprintf("%d new accounts are ready", plan.Made))
+	for _, lack := range plan.Lacks {
+		failures = append(failures, errors.New(lack))
 	}
-	text += r.describeNeed()
+	result, text, err := r.conclude(recovered, strings.Join(lines, "\n"), append(failures, r.await(ctx, recovered...))...)
 	if slices.ContainsFunc(recovered, func(row map[string]string) bool { return row["id"] == "" }) {
 		text += "\nbut keep it if a database that was left alone did not come from there"
 	}
-	return recovered, text, err
+	return result, text, err
 }
 
-func (r *recoveryRun) beginAll(ctx context.Context, databases []backup.Entry) (recovered []map[string]string, lines []string, failures []error) {
+func (r *recoveryRun) beginAll(ctx context.Context, databases []backup.Entry, own map[base.DatabaseID]system.Settings) (recovered []map[string]string, lines []string, failures []error) {
 	recovered, lines, failures = make([]map[string]string, len(databases)), make([]string, len(databases)), make([]error, len(databases))
 	var group errgroup.Group
 	group.SetLimit(parallelDatabases)
 	for i, d := range databases {
 		group.Go(func() error {
-			switch row, err := r.begin(ctx, d.ID.String(), d.Name); {
+			settings, _ := json.Marshal(own[d.ID]) // which cannot fail
+			switch row, err := r.begin(ctx, d.ID.String(), d.Name, string(settings)); {
 			case hasCode(err, sqlerr.DatabaseExists): // perhaps from an earlier run, and so worth waiting for
 				recovered[i], lines[i] = map[string]string{"name": d.Name}, d.Name+" exists here, and was left alone"
 			case err != nil:
 				failures[i] = fmt.Errorf("%s: %v", d.Name, classify(err))
 			default:
-				recovered[i], lines[i] = row, describeRecovery(row)
+				recovered[i], lines[i], failures[i] = row, describeRecovery(row), lossOf(row)
 			}
 			return nil
 		})

@@ -12,7 +12,9 @@ import (
 const (
 	// notFoundTimeout is how long a 404 may be a cached one. Only the pauses
 	// between 404s count, so an outage does not use it up.
-	notFoundTimeout = 30 * time.Second
+	notFoundTimeout = StaleFor
+	// StaleFor is how long a listing or a read may go on missing a new object.
+	StaleFor = 30 * time.Second
 	// badBodyTries is how many bad bodies it takes to blame the object rather
 	// than the way here.
 	badBodyTries = 12

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/objstore/stores"
@@ -23,10 +22,12 @@ func (p *Process) backupCommands() map[string]session.Command {
 	return map[string]session.Command{
 		"backup": {Args: 2, Optional: 2, Run: p.withMark(1, p.backup),
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "until", "periods", "copied_bytes", "mark"}},
-		"recover": {Args: 3, Optional: 2, Run: p.withURL(1, p.logged("recover", p.recoverDatabase)),
+		"recover": {Args: 3, Optional: 3, Run: p.withURL(1, p.logged("recover", p.recoverDatabase)),
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "source_id", "lost", "grants"}},
-		"backup_accounts":  {Args: 1, Optional: 1, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.storeRoster)},
-		"recover_accounts": {Args: 1, Optional: 1, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},
+		"backup_accounts":   {Args: 1, Optional: 1, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.backupAccounts)},
+		"backup_departures": {Args: 2, Columns: []string{"name", "id", "until", "mark"}, Run: p.withMark(1, p.departures)},
+		"backup_last_round": {Args: 4, Columns: []string{"mark"}, Run: p.withMark(1, p.lastRound)},
+		"recover_accounts":  {Args: 1, Optional: 2, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},
 		"backup_progress": {Args: 2, Columns: progress, Run: p.withURL(1, func(ctx context.Context, args []string) ([][]string, error) {
 			return progressRow(p.lifecycleManager.BackupProgress(ctx, args[0], args[1]))
 		})},
@@ -95,12 +96,17 @@ func isMode(argument, word string) (bool, error) {
 	return argument == word, nil
 }
 
-// backup takes a database, a URL, a retention, and "follow".
-func (p *Process) backup(ctx context.Context, args []string) (_ [][]string, err error) {
-	request := lifecycle.BackupRequest{Database: args[0], URL: args[1]}
-	if request.Following, err = isMode(args[3], "follow"); err == nil && args[2] != "" {
-		request.Retention, err = lifecycle.ParseRetention(args[2])
+func backupRequest(database, url, retention, mode string) (request lifecycle.BackupRequest, err error) {
+	request = lifecycle.BackupRequest{Database: database, URL: url}
+	if request.Following, err = isMode(mode, "follow"); err == nil && retention != "" {
+		request.Retention, err = lifecycle.ParseRetention(retention)
 	}
+	return request, err
+}
+
+// backup takes a database, a URL, a retention, and "follow".
+func (p *Process) backup(ctx context.Context, args []string) ([][]string, error) {
+	request, err := backupRequest(args[0], args[1], args[2], args[3])
 	if err != nil {
 		return nil, err
 	}
@@ -112,29 +118,53 @@ func (p *Process) backup(ctx context.Context, args []string) (_ [][]string, err 
 	return [][]string{{r.Name, r.Latest.DB.String(), fmt.Sprint(last.Seq), last.Time.String(), r.Periods.Until().String(), r.Periods.String(), fmt.Sprint(r.CopiedBytes)}}, nil
 }
 
-// recoverDatabase takes a database, a URL, the new name, a time, and "read-only".
-func (p *Process) recoverDatabase(ctx context.Context, args []string) (_ [][]string, err error) {
-	request := lifecycle.RecoveryRequest{Database: args[0], URL: args[1], As: args[2]}
-	if request.ReadOnly, err = isMode(args[4], "read-only"); err == nil {
-		request.At, err = p.recoveryTime(args[3])
+// departures takes a name, or "" for all, and a URL to which that has been backed up.
+func (p *Process) departures(ctx context.Context, args []string) (rows [][]string, _ error) {
+	store, err := p.lifecycleManager.Env.Stores.At(ctx, args[1])
+	if err != nil {
+		return nil, err
+	}
+	departures, err := p.lifecycleManager.Departures(ctx, store, args[0])
+	for _, d := range departures {
+		rows = append(rows, []string{d.Name, d.ID.String(), d.Until.String()})
+	}
+	return rows, err
+}
+
+// lastRound takes the ID of one of the departures, a URL, a retention, and the departure's time.
+func (p *Process) lastRound(ctx context.Context, args []string) ([][]string, error) {
+	request, err := backupRequest(args[0], args[1], args[2], "")
+	if err != nil {
+		return nil, err
+	}
+	until, err := parseTime(args[3], p.system.Now())
+	if err != nil {
+		return nil, err
+	}
+	return [][]string{nil}, p.lifecycleManager.LastRound(ctx, request, until)
+}
+
+// recoverDatabase takes a database, a URL, the new name, a time, "read-only", and its settings in a RecoveryPlan.
+func (p *Process) recoverDatabase(ctx context.Context, args []string) ([][]string, error) {
+	request, err := p.recoveryRequest(args[1], args[3], args[4])
+	request.Database, request.As = args[0], args[2]
+	if err == nil && args[5] != "" {
+		request.Settings, err = lifecycle.ParseSettings(args[5])
 	}
 	if err := cmp.Or(err, tenant.CheckName(request.As)); err != nil {
 		return nil, err
 	}
 	r, err := p.lifecycleManager.Recover(ctx, request)
-	lost := ""
-	if r.Obstacle != "" {
-		lost = fmt.Sprintf("commit %d is lost, since %s; so are the later ones, of which the last known is number %d, at %v", r.Last.Seq+1, r.Obstacle, r.Known.Seq, r.Known.Time)
-	}
 	rows, err := copyRow(r.Copy, err)
-	return [][]string{append(rows[0], r.Source.String(), lost, strings.Join(r.Grants, ";\n"))}, err
+	return [][]string{append(rows[0], r.Source.String(), strings.Join(r.Lacks, "\n"), strings.Join(r.Grants, ";\n"))}, err
 }
 
-func (p *Process) recoveryTime(text string) (base.Timestamp, error) {
-	if text == "" {
-		return backup.End, nil
+func (p *Process) recoveryRequest(url, time, mode string) (request lifecycle.RecoveryRequest, err error) {
+	request = lifecycle.RecoveryRequest{URL: url, At: backup.End}
+	if request.ReadOnly, err = isMode(mode, "read-only"); err == nil && time != "" {
+		request.At, err = parseTime(time, p.system.Now())
 	}
-	return parseTime(text, p.system.Now())
+	return request, err
 }
 
 func progressRow(p *backup.Progress, err error) ([][]string, error) {

@@ -24,6 +24,11 @@ func rosterOf(state *system.State) (r backup.Roster) {
 		r.Settings = append(r.Settings, fmt.Sprintf("CALL varve.set_default_retention('%v')", retention))
 	}
 	r.Settings = append(r.Settings, describe.SetGlobals(state.Globals)...)
+	if state.Cluster.SuperReadOnly {
+		r.Settings = append(r.Settings, "SET GLOBAL super_read_only = ON")
+	} else if state.Cluster.ReadOnly {
+		r.Settings = append(r.Settings, "SET GLOBAL read_only = ON")
+	}
 	return r
 }
 
@@ -52,77 +57,60 @@ func (p *Process) noteFollowing(ctx context.Context, state *system.State, store,
 	return p.system.Apply(ctx, system.Change{Backups: system.BackupsChange{store: until}})
 }
 
-// storeRoster takes a URL and "follow", and returns the databases that it has listed there.
-func (p *Process) storeRoster(ctx context.Context, args []string) (rows [][]string, _ error) {
+// backupAccounts takes a URL and "follow", and returns the databases that are left to back up.
+func (p *Process) backupAccounts(ctx context.Context, args []string) (rows [][]string, _ error) {
 	store, err := p.lifecycleManager.Env.Stores.At(ctx, args[0])
 	if err != nil {
 		return nil, err
 	}
-	state, err := p.system.Refresh(ctx)
+	state, err := p.lifecycleManager.BackupSystem(ctx, store, p.storeID)
 	if err != nil {
 		return nil, err
 	}
-	roster := rosterOf(state)
-	roster.Cluster = p.storeID
-	for _, d := range roster.Databases {
+	for _, d := range state.Databases() {
 		rows = append(rows, []string{d.Name, d.ID.String()})
-	}
-	if err := store.WhileAnswering(ctx, func(ctx context.Context) error { return store.SetRoster(ctx, roster) }); err != nil {
-		return nil, err
 	}
 	return rows, p.noteFollowing(ctx, state, store.Address, args[1])
 }
 
-// recoverAccounts takes a URL and a time. It returns what it has done, and the databases and settings that are left to recover.
+// recoverAccounts takes a URL, a time and "read-only". It returns what it has done, and the databases and settings that are left to recover.
 // It comes before those, so any database that is here is another's. The cluster then keeps its settings, which apply to that too.
 func (p *Process) recoverAccounts(ctx context.Context, args []string) ([][]string, error) {
-	at, err := p.recoveryTime(args[1])
+	request, err := p.recoveryRequest(args[0], args[1], args[2])
 	if err != nil {
 		return nil, err
 	}
-	roster, err := p.findRoster(ctx, args[0], at)
-	if err != nil {
+	var result RecoveryPlan
+	if result.Cluster, err = p.lifecycleManager.FindCluster(ctx, request); err != nil {
 		return nil, err
 	}
 	state, err := p.system.Refresh(ctx)
 	if err == nil {
-		err = lifecycle.CheckRecoverable(state, roster.Format)
+		err = lifecycle.CheckRecoverable(state, result.Format)
+	}
+	if err == nil {
+		result.Adoption, err = account.Adopt(ctx, p.system, result.Accounts)
 	}
 	if err != nil {
 		return nil, err
 	}
+	result.Accounts = nil
 	if len(state.Databases()) > 0 {
-		roster.Settings = nil
+		result.Settings = nil
 	}
-	adoption, err := account.Adopt(ctx, p.system, roster.Accounts)
-	if err != nil {
-		return nil, err
+	if request.At != backup.End {
+		result.At = request.At.String()
 	}
-	document, err := json.Marshal(struct {
-		backup.Roster
-		account.Adoption
-	}{backup.Roster{Databases: roster.Databases, Settings: roster.Settings}, adoption})
+	document, err := json.Marshal(result)
 	return [][]string{{string(document)}}, err
 }
 
-func (p *Process) findRoster(ctx context.Context, url string, at base.Timestamp) (roster *backup.Roster, _ error) {
-	store, err := p.lifecycleManager.Env.Stores.At(ctx, url)
-	if err != nil {
-		return nil, err
-	}
-	err = store.WhileAnswering(ctx, func(ctx context.Context) (err error) {
-		if roster, err = store.Roster(ctx, at); roster != nil || err != nil {
-			return err
-		}
-		state, err := p.lifecycleManager.ReplicatedSystem(ctx, store)
-		if err == nil && state == nil {
-			return fmt.Errorf("%w: nothing has been backed up to %s with --all", backup.ErrRefused, url)
-		} else if err == nil {
-			roster = new(rosterOf(state))
-		}
-		return err
-	})
-	return roster, err
+// RecoveryPlan is the result of varve.recover_accounts.
+type RecoveryPlan struct {
+	lifecycle.Cluster
+	account.Adoption
+	// At is the time that was asked for, if any was. Unlike an age, it means the same in every later call.
+	At string `json:"at"`
 }
 
 // grantIndex spares each round of each backup from going through every account.

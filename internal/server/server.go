@@ -287,7 +287,8 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	p.lifecycleManager = lifecycle.Start(lifecycle.Config{
 		Env: env, Host: p.host, System: p.system, Retention: cfg.Retention, Placed: p.placedHere,
 		HasLeftovers: storage.HasLeftovers, Clean: p.clean,
-		Grants: p.grantsOn, Address: objstore.AddressHash(cfg.Bucket), Sizes: cfg.Options.Sizes, Switches: catalog.Jobs,
+		Grants: p.grantsOn, Roster: rosterOf, AccountName: account.NameOfExported,
+		Address: objstore.AddressHash(cfg.Bucket), Sizes: cfg.Options.Sizes, Switches: catalog.Jobs,
 	})
 	p.onClose(p.lifecycleManager.Close)
 	p.startMonitor(mux, env)

@@ -62,6 +62,15 @@ func (c chain[M, P]) read(ctx context.Context, number uint64) (m P, err error) {
 	return m, err
 }
 
+// began returns when the first link was written, which is known to exist.
+func (c chain[M, P]) began(ctx context.Context) (base.Timestamp, error) {
+	first, err := c.read(ctx, 1)
+	if err != nil {
+		return 0, err
+	}
+	return first.link().Written, nil
+}
+
 // peek returns nil for a link that does not seem to exist.
 func (c chain[M, P]) peek(ctx context.Context, number uint64) (m P, err error) {
 	_, err = c.store.Backups.Peek(ctx, c.name(number), objstore.Range{}, c.decodeInto(number, &m))
@@ -102,6 +111,26 @@ func (c chain[M, P]) newest(ctx context.Context) (P, error) {
 		} else {
 			step /= 2
 		}
+	}
+	return m, err
+}
+
+// Look says how to find the last link of a chain. A listing may lack it, and a 404 may have been cached for it.
+type Look bool
+
+const (
+	// Glance only reads, and so may miss what was stored after the last AwaitFresh.
+	Glance Look = false
+	// Prove adds a link that changes nothing.
+	Prove Look = true
+)
+
+// last is newest, proved if need be by a copy of that link, from which repeat removes what must not be said twice.
+func (c chain[M, P]) last(ctx context.Context, look Look, repeat func(P)) (P, error) {
+	m, err := c.newest(ctx)
+	for again := err == nil && look == Prove && m.link().Number > 0; again; again = err == errOvertaken {
+		repeat(m)
+		m, err = c.extend(ctx, *m)
 	}
 	return m, err
 }

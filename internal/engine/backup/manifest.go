@@ -43,6 +43,8 @@ type Manifest struct {
 	Retention time.Duration `json:"retention"`
 	// Periods are the times that can be recovered.
 	Periods Periods `json:"periods"`
+	// Naming is that of the end of Periods. It is nil before version.Release040.
+	Naming Naming `json:"naming,omitzero"`
 	// Latest is the newest edition: a manifest of the database, less all that concerns its writer, its copies
 	// and its ancestors. The ancestors' objects are stored as if they were its own.
 	Latest *manifest.Manifest `json:"latest"`

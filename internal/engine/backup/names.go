@@ -5,14 +5,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 )
 
-// holders lists the databases that have been backed up under one name.
+// holders lists the databases that have been backed up under one name, in the order in which they were entered.
 type holders struct {
 	Link
 	Name      string            `json:"name"`
@@ -33,94 +32,186 @@ func (s *Store) enterName(ctx context.Context, name string, id base.DatabaseID) 
 	return err
 }
 
-// Find returns the newest manifest of each backup that has had a name, or else of the one that has it as its ID.
-// The last is the one that reaches furthest, of those that have not been renamed since.
-func (s *Store) Find(ctx context.Context, name string) (found []*Manifest, _ error) {
-	h, err := s.holders(name).newest(ctx)
-	if err != nil {
-		return nil, err
+// Naming has the times at which each of some names stood for a database. A name stands for its holder until
+// another has got it, so a period that has no end yet lasts until End. While a name is passing, it stands for both.
+type Naming map[string]Periods
+
+// following returns what is known from an earlier Naming, which was true up to known, and from n, which is
+// true after forgotten. A database that had a name at both of those times is taken to have had it in between.
+func (n Naming) following(earlier Naming, known, forgotten base.Timestamp) Naming {
+	all := Naming{}
+	for name, periods := range earlier {
+		until := min(known, forgotten)
+		if n[name].Hold(forgotten + 1) {
+			until = forgotten
+		}
+		all.add(name, periods, Period{0, until})
 	}
+	for name, periods := range n {
+		all.add(name, periods, Period{forgotten + 1, End})
+	}
+	return all
+}
+
+func (n Naming) add(name string, later Periods, within Period) {
+	for _, p := range later {
+		p = Period{max(p.From, within.From), min(p.Until, within.Until)}
+		switch {
+		case p.From > p.Until:
+		case len(n[name]) > 0 && p.From-1 <= n[name].Until():
+			n[name][len(n[name])-1].Until = max(p.Until, n[name].Until())
+		default:
+			n[name] = append(n[name], p)
+		}
+	}
+}
+
+// holder is a database that has been entered under a name. Its Latest is nil if no round of it has ended.
+type holder struct {
+	*Manifest
+	id base.DatabaseID
+	// entered is when it was entered, by when it had got the name. It is zero for the first.
+	entered base.Timestamp
+}
+
+// got returns when it last got a name, as nearly as is known.
+func (h holder) got(name string) base.Timestamp {
+	if periods := h.Naming[name]; len(periods) > 0 {
+		return periods[len(periods)-1].From
+	}
+	return h.entered
+}
+
+// had reports whether it is known to have had a name at a time. Without a Naming, a copy that
+// was entered later may have got the name before that time, or after.
+func (h holder) had(name string, at base.Timestamp) bool {
+	if h.Naming == nil {
+		return h.entered <= at
+	}
+	return h.Naming[name].Hold(at)
+}
+
+// databases returns those that have been entered or, if none has, the one that has the name as its ID.
+func (h *holders) databases(name string) []base.DatabaseID {
 	if id := new(base.DatabaseID); len(h.Databases) == 0 && id.UnmarshalText([]byte(name)) == nil {
-		h.Databases = append(h.Databases, *id)
+		return []base.DatabaseID{*id}
 	}
-	for _, id := range h.Databases {
-		m, err := s.manifests(id).newest(ctx)
-		if err != nil {
-			return nil, err
-		} else if m.Latest != nil {
-			found = append(found, m)
-		}
-	}
-	rank := map[string]int{name: 1}
-	slices.SortFunc(found, func(a, b *Manifest) int {
-		return cmp.Or(rank[a.Name]-rank[b.Name], cmp.Compare(a.Periods.Until(), b.Periods.Until()))
-	})
-	return found, nil
+	return h.Databases
 }
 
-// Roster is what a backup of a whole cluster has besides the databases.
-type Roster struct {
-	// Cluster identifies the store that was backed up. A new and empty cluster must not replace the list of a lost one.
-	Cluster   string  `json:"cluster"`
-	Databases []Entry `json:"databases"`
-	// Accounts are as the system database stores them at the cluster version Format.
-	Accounts [][]byte        `json:"accounts"`
-	Format   version.Cluster `json:"format"`
-	// Settings are the statements that set the default retention and the global variables.
-	Settings []string `json:"settings"`
-}
-
-// Entry is a database of a Roster.
-type Entry struct {
-	Name string          `json:"name"`
-	ID   base.DatabaseID `json:"id"`
-}
-
-type rosterLink struct {
-	Link
-	Roster
-}
-
-func (s *Store) rosters() chain[rosterLink, *rosterLink] {
-	return chain[rosterLink, *rosterLink]{s, "roster/"}
-}
-
-// SetRoster records a Roster, if it is not the last one.
-func (s *Store) SetRoster(ctx context.Context, r Roster) error {
-	if err := s.probe(ctx); err != nil {
-		return err
-	}
-	var refusal error
-	_, err := s.rosters().update(ctx, func(last *rosterLink) bool {
-		if last.Number > 0 && last.Cluster != r.Cluster {
-			refusal = fmt.Errorf("%w: it is of another cluster, so use another URL", ErrRefused)
-		}
-		changed := !reflect.DeepEqual(last.Roster, r)
-		last.Roster = r
-		return changed && refusal == nil
-	})
-	return cmp.Or(err, refusal)
-}
-
-// Roster returns the last one that was recorded by a time, or else the first, or nil if there is none. A database
-// that was created shortly before that time is only in the next one, so that one's new names are added.
-func (s *Store) Roster(ctx context.Context, at base.Timestamp) (*Roster, error) {
-	last, err := s.rosters().newest(ctx)
-	if err != nil || last.Number == 0 {
-		return nil, err
-	}
-	then, err := s.rosters().lastWhere(ctx, last, func(l *rosterLink) bool { return l.Number == 1 || l.Written <= at })
-	if err != nil || then == last {
-		return &last.Roster, err
-	}
-	next, err := s.rosters().read(ctx, then.Number+1)
+// holdersOf returns those that have a backup and those that have none, each in the order in which they last got the name.
+func (s *Store) holdersOf(ctx context.Context, name string, look Look) (found, unfinished []holder, _ error) {
+	last, err := s.holders(name).last(ctx, look, func(*holders) {})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	names, ids := map[string]bool{}, map[base.DatabaseID]bool{}
-	for _, d := range then.Databases {
-		names[d.Name], ids[d.ID] = true, true
+	for i, id := range last.databases(name) {
+		h := holder{id: id}
+		if h.Manifest, err = s.Last(ctx, id, look); err == nil && i > 0 {
+			h.entered, err = s.whenEntered(ctx, last, i)
+		}
+		if err != nil {
+			return nil, nil, err
+		} else if h.Latest == nil {
+			unfinished = append(unfinished, h)
+		} else {
+			found = append(found, h)
+		}
 	}
-	then.Databases = append(then.Databases, slices.DeleteFunc(next.Databases, func(d Entry) bool { return names[d.Name] || ids[d.ID] })...)
-	return &then.Roster, nil
+	slices.SortStableFunc(found, func(a, b holder) int { return cmp.Compare(a.got(name), b.got(name)) })
+	return found, unfinished, nil
+}
+
+func (s *Store) whenEntered(ctx context.Context, last *holders, index int) (base.Timestamp, error) {
+	chain := s.holders(last.Name)
+	link, err := chain.lastWhere(ctx, last, func(h *holders) bool { return len(h.Databases) <= index })
+	if err == nil {
+		link, err = chain.read(ctx, link.Number+1)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return link.Written, nil
+}
+
+// Found is the backup of the database that a name stood for.
+type Found struct {
+	*Manifest // the newest, or nil if nothing has been backed up under that name
+	// Outdated, unless it is empty, says that the name has passed to a database that has no backup.
+	Outdated string
+}
+
+// Find returns the backup of the database that had a name at a time, or that has it as its ID.
+// For End that is the last to have got the name, of those that have not been renamed since.
+func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look Look) (Found, error) {
+	found, unfinished, err := s.holdersOf(ctx, name, look)
+	if len(found) == 0 {
+		return Found{}, err
+	} else if at == End {
+		return lastHolder(name, found, unfinished)
+	}
+	holding := slices.DeleteFunc(slices.Clone(found), func(h holder) bool { return !h.Periods.Hold(at) })
+	if len(holding) == 0 {
+		return Found{}, errOutside(at, found...)
+	}
+	holding = slices.DeleteFunc(holding, func(h holder) bool { return h.id.String() != name && !h.had(name, at) })
+	if len(holding) != 1 || holding[0].Naming == nil && slices.ContainsFunc(found, func(h holder) bool {
+		return h.Naming == nil && h != holding[0] && h.Periods.Hold(at)
+	}) {
+		return Found{}, fmt.Errorf("%w: it has no one database that is known to have been called %q at %v, so give an ID instead: it holds %s", ErrRefused, name, at, describe(found))
+	}
+	return Found{Manifest: holding[0].Manifest}, nil
+}
+
+func lastHolder(name string, found, unfinished []holder) (Found, error) {
+	latest := found[len(found)-1]
+	if kept := slices.DeleteFunc(slices.Clone(found), func(h holder) bool { return h.Name != name }); len(kept) > 0 {
+		found = kept
+	}
+	last := found[len(found)-1]
+	// A later round of an earlier holder is its last one, or shows that it has got the name back.
+	if last.Naming == nil && slices.ContainsFunc(found, func(h holder) bool { return h.Naming == nil && h.Periods.Until() > last.Periods.Until() }) {
+		return Found{}, fmt.Errorf("%w: it does not say which database was the last to be called %q, so give an ID instead: it holds %s", ErrRefused, name, describe(found))
+	}
+	result := Found{Manifest: last.Manifest}
+	if latest.Naming[name] != nil && latest.Naming[name].Until() != End ||
+		slices.ContainsFunc(unfinished, func(h holder) bool { return h.entered > latest.Periods.Until() }) {
+		result.Outdated = Outdated(name, last.id)
+	}
+	return result, nil
+}
+
+// Outdated says that a name has been given one of its earlier holders.
+func Outdated(name string, given base.DatabaseID) string {
+	return fmt.Sprintf("the last database to be called %s is lost, since no round of it had ended; this is the one before, %v", name, given)
+}
+
+func errOutside(at base.Timestamp, found ...holder) error {
+	return fmt.Errorf("%w: %v is outside the periods that it holds, which are %s", ErrRefused, at, describe(found))
+}
+
+func describe(found []holder) string {
+	var held []string
+	for _, h := range found {
+		held = append(held, fmt.Sprintf("%v of database %v", h.Periods, h.Latest.DB))
+	}
+	return strings.Join(held, "; ")
+}
+
+// Began returns when a name was first backed up here, or with "" a whole cluster. That must have been done.
+func (s *Store) Began(ctx context.Context, name string) (base.Timestamp, error) {
+	if name == "" {
+		return s.rosters().began(ctx)
+	}
+	return s.holders(name).began(ctx)
+}
+
+// HasOnlyEntered reports whether a database has been entered under a name, but seems to have no manifest.
+func (s *Store) HasOnlyEntered(ctx context.Context, name string, id base.DatabaseID) (bool, error) {
+	h, err := s.holders(name).recent(ctx, 0)
+	if err != nil || !slices.Contains(h.Databases, id) {
+		return false, err
+	}
+	first, err := s.manifests(id).peek(ctx, 1)
+	return first == nil && err == nil, err
 }

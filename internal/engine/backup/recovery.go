@@ -29,30 +29,17 @@ const (
 // ErrRefused is a request that the backup cannot meet, however often it is made.
 var ErrRefused = errors.New("the backup cannot be used")
 
-// Choose returns the one that holds a time, of the backups that Find has returned. For End that is the last.
-func Choose(backups []*Manifest, at base.Timestamp) (*Manifest, error) {
-	if at == End {
-		return backups[len(backups)-1], nil
-	}
-	var held []string
-	for _, m := range backups {
-		held = append(held, fmt.Sprintf("%v of database %v", m.Periods, m.Latest.DB))
-	}
-	switch holding := slices.DeleteFunc(slices.Clone(backups), func(m *Manifest) bool { return !m.Periods.Hold(at) }); len(holding) {
-	case 0:
-		return nil, fmt.Errorf("%w: %v is outside the periods that it holds, which are %s", ErrRefused, at, strings.Join(held, "; "))
-	case 1:
-		return holding[0], nil
-	}
-	return nil, fmt.Errorf("%w: several databases have had that name, so give an ID instead: it holds %s", ErrRefused, strings.Join(held, "; "))
+// Last returns the last manifest of a database's backup. If there is none, its Latest is nil.
+func (s *Store) Last(ctx context.Context, id base.DatabaseID, look Look) (*Manifest, error) {
+	return s.manifests(id).last(ctx, look, func(m *Manifest) { m.Retired = nil })
 }
 
 // Edition returns the kept edition that covers a time.
 func (s *Store) Edition(ctx context.Context, m *Manifest, at base.Timestamp) (*manifest.Manifest, error) {
-	m, err := Choose([]*Manifest{m}, at)
-	if err == nil {
-		m, err = s.manifests(m.Latest.DB).lastWhere(ctx, m, func(m *Manifest) bool { return m.Previous.Until < at })
+	if at != End && !m.Periods.Hold(at) {
+		return nil, errOutside(at, holder{Manifest: m})
 	}
+	m, err := s.manifests(m.Latest.DB).lastWhere(ctx, m, func(m *Manifest) bool { return m.Previous.Until < at })
 	if err != nil {
 		return nil, err
 	}

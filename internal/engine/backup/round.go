@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/inventory"
+	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 )
@@ -36,6 +39,9 @@ type Cut struct {
 	State
 	Until   base.Timestamp
 	Release func()
+	// Naming, unless it is nil, was read after Until. It may be wrong about the times up to Forgotten.
+	Naming    Naming
+	Forgotten base.Timestamp
 }
 
 // Request is what a round needs to know that the database does not.
@@ -43,6 +49,8 @@ type Request struct {
 	Description
 	// Retention, unless it is zero, replaces the backup's. Otherwise that is raised to AtLeast, and a new backup's to AtFirst.
 	Retention, AtLeast, AtFirst time.Duration
+	// Dropped keeps the grants of the last round, since those on the name may now be its next holder's.
+	Dropped bool
 	// Following says that the next round comes in seconds.
 	Following bool
 	// Grace is how long a retired edition stays whole, for those who read it without a hold.
@@ -121,7 +129,7 @@ type round struct {
 }
 
 func (r *round) run(ctx context.Context) (*Manifest, error) {
-	have, listed, err := r.prepare(ctx)
+	listed, err := r.prepare(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -130,13 +138,24 @@ func (r *round) run(ctx context.Context) (*Manifest, error) {
 		return nil, err
 	}
 	defer cut.Release()
+	landmark, err := r.landmark(ctx, cut)
+	if err == nil {
+		err = r.enterNames(ctx, cut.Naming)
+	}
+	if err != nil {
+		return nil, err
+	}
+	have, err := r.load(ctx, r.source.ID(), r.last.Latest)
+	if err != nil {
+		return nil, err
+	}
 
 	var next Manifest
 	var swept uint64
 	var dead, strays []string
 	group, working := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		if next, err = r.draft(working, cut); err == nil {
+		if next, err = r.draft(working, cut, landmark); err == nil {
 			err = r.copy(working, cut, have, listed)
 		}
 		if err == nil {
@@ -159,21 +178,35 @@ func (r *round) run(ctx context.Context) (*Manifest, error) {
 	return published, err
 }
 
-// prepare pins the database, and returns what the backup has.
-func (r *round) prepare(ctx context.Context) (have State, listed *inventory.Inventory, err error) {
-	if err := r.pin(ctx, r.last); err != nil {
-		return have, nil, err
+// prepare pins the database, and lists the backup if it may have more than its last manifest says.
+func (r *round) prepare(ctx context.Context) (*inventory.Inventory, error) {
+	if err := r.pin(ctx, r.last); err != nil || r.last.Periods.Until() >= r.after(-listAfter) {
+		return nil, err
 	}
+	return inventory.Take(ctx, r.Backups.For(r.source.ID().String()), layout.Lineage{DB: r.source.ID()})
+}
+
+// landmark returns the database's manifest that the backup has last copied, or else its first. It must come
+// before any page of the backup is read, since that may have the name, in the node's cache, of another.
+func (r *round) landmark(ctx context.Context, cut Cut) (*manifest.Manifest, error) {
+	copied := cmp.Or(r.last.Latest, &manifest.Manifest{Number: 1})
+	stored, err := manifest.Read(ctx, cut.Stored.Store, r.source.ID(), min(copied.Number, cut.Manifest.Number))
+	if err == nil && r.last.Latest != nil && stored.Nonce != copied.Nonce {
+		return nil, fmt.Errorf("%w: it continues another copy of this database's store, so use another URL", ErrRefused)
+	}
+	return stored, err
+}
+
+func (r *round) enterNames(ctx context.Context, naming Naming) (err error) {
 	if r.last.Name != r.Name {
-		if err := r.enterName(ctx, r.Name, r.source.ID()); err != nil {
-			return have, nil, err
+		err = r.enterName(ctx, r.Name, r.source.ID())
+	}
+	for _, name := range slices.Sorted(maps.Keys(naming)) {
+		if err == nil && name != r.Name && r.last.Naming[name] == nil {
+			err = r.enterName(ctx, name, r.source.ID())
 		}
 	}
-	have, err = r.load(ctx, r.source.ID(), r.last.Latest)
-	if err == nil && r.last.Periods.Until() < r.after(-listAfter) {
-		listed, err = inventory.Take(ctx, have.Stored.Store, have.Stored.Lineage)
-	}
-	return have, listed, err
+	return err
 }
 
 func (r *round) pin(ctx context.Context, m *Manifest) error {
@@ -182,21 +215,20 @@ func (r *round) pin(ctx context.Context, m *Manifest) error {
 }
 
 // draft returns the next manifest, but for what it declares dead.
-func (r *round) draft(ctx context.Context, cut Cut) (next Manifest, _ error) {
-	covers, landmark := Period{cut.Manifest.Horizon, cut.Until}, cmp.Or(r.last.Latest, &manifest.Manifest{Number: 1})
-	stored, err := manifest.Read(ctx, cut.Stored.Store, r.source.ID(), min(landmark.Number, cut.Manifest.Number))
-	switch {
-	case err != nil:
-		return next, err
-	case r.last.Latest != nil && stored.Nonce != landmark.Nonce:
-		// Its objects may have the names of others that the backup has.
-		return next, fmt.Errorf("%w: it continues another copy of this database's store, so use another URL", ErrRefused)
-	case r.last.Latest == nil && stored.Archived.Seq == 0:
-		covers.From = min(max(covers.From, stored.Written), covers.Until) // when the database was created
+func (r *round) draft(ctx context.Context, cut Cut, landmark *manifest.Manifest) (next Manifest, _ error) {
+	covers := Period{cut.Manifest.Horizon, cut.Until}
+	if r.last.Latest == nil && landmark.Archived.Seq == 0 {
+		covers.From = min(max(covers.From, landmark.Written), covers.Until) // when the database was created
 	}
 	retention := cmp.Or(r.Request.Retention, max(cmp.Or(r.last.Retention, r.AtFirst), r.AtLeast))
 	next = r.last.withEdition(editionOf(cut.Manifest), covers, retention)
 	next.Description = r.Description
+	if r.Dropped {
+		next.Grants = r.last.Grants
+	}
+	if cut.Naming != nil {
+		next.Naming = cut.Naming.following(r.last.Naming, r.last.Periods.Until(), cut.Forgotten)
+	}
 	return next, r.expire(ctx, &next)
 }
 

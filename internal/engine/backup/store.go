@@ -108,7 +108,7 @@ func (s *Store) probe(ctx context.Context) (err error) {
 
 // Mark tells a directory from another that has the same path on another node. Any other store has none.
 func (s *Store) Mark(ctx context.Context) (mark string, _ error) {
-	if !strings.HasPrefix(s.URL, "file://") {
+	if !s.isDirectory() {
 		return "", nil
 	}
 	err := s.WhileAnswering(ctx, func(ctx context.Context) error {
@@ -120,5 +120,15 @@ func (s *Store) Mark(ctx context.Context) (mark string, _ error) {
 	})
 	return mark, err
 }
+
+// AwaitFresh has every later listing show all that was stored before the call. A directory's always do.
+func (s *Store) AwaitFresh(ctx context.Context) error {
+	if s.isDirectory() {
+		return nil
+	}
+	return clock.Sleep(ctx, objstore.StaleFor)
+}
+
+func (s *Store) isDirectory() bool { return strings.HasPrefix(s.URL, "file://") }
 
 func (s *Store) after(d time.Duration) base.Timestamp { return base.TimestampOf(s.clock.Wall().Add(d)) }

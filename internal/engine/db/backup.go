@@ -62,7 +62,11 @@ func (d *DB) holdHistory(ctx context.Context, more ...manifest.Hold) (state back
 // PinForBackup replaces the pin with the same For. To spare an idle database its manifests, it leaves
 // a pin that has every commit behind it, and would move by less than slack.
 func (d *DB) PinForBackup(ctx context.Context, pin manifest.BackupPin, slack time.Duration) error {
-	if err := d.ClusterVersion().Require(clusterversion.Release030, "A backup"); err != nil {
+	needs := clusterversion.Release030
+	if d.ID() == base.SystemDatabase { // every build that may have to read it, to refuse that version, knows pins
+		needs = clusterversion.Release040
+	}
+	if err := d.env.Version.Current().Require(needs, "A backup"); err != nil {
 		return err
 	}
 	if d.Fetching() != nil {

@@ -167,10 +167,15 @@ func (d *DB) SeqAt(ctx context.Context, at base.Timestamp) (seq base.Seq, _ erro
 	if err == nil && across != nil {
 		groups, err = d.log.ReadArchive(ctx, *across)
 	}
+	return max(seq, lastBy(groups, at)), d.unlessReplaced(ctx, err)
+}
+
+// lastBy returns the last commit of some groups that is dated at or before a time, or zero.
+func lastBy(groups []wal.Group, at base.Timestamp) (seq base.Seq) {
 	for _, g := range groups {
 		if n := sort.Search(len(g.Times), func(i int) bool { return g.Times[i] > at }); n > 0 {
 			seq = max(seq, g.First+base.Seq(n)-1)
 		}
 	}
-	return seq, d.unlessReplaced(ctx, err)
+	return seq
 }

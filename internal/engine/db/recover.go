@@ -146,16 +146,26 @@ func (d *DB) fetch(o *manifest.Origin) error {
 	return d.archiver.merge(func(m *manifest.Manifest) { m.Origin = nil })
 }
 
-// PeekRecovery reads the state that a Recovery with a Route leads to, from the store of env.
-func PeekRecovery(ctx context.Context, env *Env, r Recovery, last base.Seq) (*Snapshot, error) {
-	m := &manifest.Manifest{Lineage: r.From.Lineage, Checkpoint: r.Route.From, Archives: r.Route.Log.Archives}
+// PeekRecovery reads the state that a Recovery leads to, from the store of env. All its log must fit in memory.
+func PeekRecovery(ctx context.Context, env *Env, r Recovery) (*Snapshot, error) {
+	m := &manifest.Manifest{Lineage: r.From.Lineage, Checkpoint: r.From.Checkpoint, Archives: r.From.Archives}
 	state := newReplayer(env, m)
 	defer state.room.close()
+	if r.Route == nil && r.At < r.From.Archived.Time {
+		route, err := r.route(ctx, state, nil)
+		if err != nil {
+			return nil, err
+		}
+		r.Route = &route
+	}
+	if r.Route != nil {
+		m.Checkpoint, m.Archives = r.Route.From, r.Route.Log.Archives
+	}
 	err := state.catchUp(ctx, m)
 	if err == nil {
 		err = state.extend(ctx, r.Tail)
 	}
 	v := new(version)
 	v.layers.Store(&layers{active: state.table, tree: m.Checkpoint.Keys(state.pages)})
-	return &Snapshot{version: v, seq: last}, err
+	return &Snapshot{version: v, seq: max(m.Checkpoint.Commit.Seq, lastBy(state.groups, r.At))}, err
 }

@@ -149,7 +149,7 @@ func (s *search) followRemnants(ctx context.Context, after base.ObjectID) error 
 	}
 	s.notice(groups, "no segment or archive with it is there")
 	if err == nil && !s.arrived {
-		err = s.noticeUnnamedLogs(ctx)
+		err = s.noticeUnnamedLogs(ctx, after)
 	}
 	return err
 }

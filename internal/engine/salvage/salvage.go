@@ -51,6 +51,8 @@ type Found struct {
 	// Known is the last commit of which the bucket has any trace. Obstacle says why Last is earlier, if it is.
 	Known    base.Commit
 	Obstacle string
+	// Exact says that no commit up to the time that was asked for can be missing.
+	Exact bool
 }
 
 // errAbsent stands in for a 404, which a reader would otherwise wait out.
@@ -78,7 +80,8 @@ func Find(ctx context.Context, what Search) (Found, error) {
 	if err == nil {
 		err = s.followLog(ctx, t)
 	}
-	if err == nil && s.At != backup.End && !s.arrived && s.Last.Time < s.At {
+	s.Exact = s.arrived || s.Last.Time == s.At
+	if err == nil && s.At != backup.End && !s.Exact {
 		err = fmt.Errorf("%w: it is whole only up to commit %d, at %v", backup.ErrRefused, s.Last.Seq, s.Last.Time)
 	}
 	return s.Found, err

@@ -2,10 +2,14 @@ package salvage
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
@@ -13,15 +17,15 @@ import (
 
 // noticeUnnamedLogs looks for commits that have overtaken the manifest which names their log. It does not
 // follow them: that manifest also says where the log before them ends, and what has been given up.
-func (s *search) noticeUnnamedLogs(ctx context.Context) error {
+func (s *search) noticeUnnamedLogs(ctx context.Context, after base.ObjectID) error {
 	const obstacle = "the manifest that names its log is missing"
-	var newest base.ObjectID
+	newest := after // of its own archives
 	for id, name := range s.listed.All {
-		if id.Epoch > s.Newest.Epoch && id.Compare(newest) > 0 && name == s.log.Lineage.Archive(id) {
+		if s.log.Lineage.Owner(id) == s.DB && id.Compare(newest) > 0 && name == s.log.Lineage.Archive(id) {
 			newest = id
 		}
 	}
-	if archived := map[base.Seq]wal.Group{}; newest != (base.ObjectID{}) {
+	if archived := map[base.Seq]wal.Group{}; newest != after {
 		if _, err := s.addArchive(ctx, newest, archived); err != nil {
 			return err
 		}
@@ -76,4 +80,37 @@ func (s *search) logsWithSegments(ctx context.Context) (epochs map[base.Epoch]bo
 		}
 		return after, nil
 	})
+}
+
+// Databases lists those of which a bucket has any object.
+func Databases(ctx context.Context, store *objstore.Client) (ids []base.DatabaseID, _ error) {
+	err := store.Walk(ctx, "", func(page []objstore.Entry) (after string, _ error) {
+		for _, entry := range page {
+			directory, _, _ := strings.Cut(entry.Name, "/")
+			if id := new(base.DatabaseID); id.UnmarshalText([]byte(directory)) == nil {
+				ids = append(ids, *id)
+			}
+			after = max(entry.Name, directory+"/~")
+		}
+		ids = slices.Compact(ids)
+		return after, nil
+	})
+	return ids, err
+}
+
+// WasInUse reports whether one of the Databases may have been made by a time, and has been opened, and not erased.
+// A creation that fails leaves only a first manifest.
+func WasInUse(ctx context.Context, store *objstore.Client, id base.DatabaseID, by base.Timestamp) (bool, error) {
+	some, err := store.List(ctx, id.String()+"/", "", 2)
+	if err != nil || len(some) == 1 && some[0].Name == layout.Manifest(id, 1) {
+		return false, err
+	}
+	if first, err := manifest.Peek(ctx, store, id, 1); err == nil && first.Written > by {
+		return false, nil
+	}
+	s := search{Search: Search{Store: store, DB: id}}
+	if err := s.findNewest(ctx); err != nil && !errors.Is(err, backup.ErrRefused) {
+		return false, err
+	}
+	return s.Newest == nil || !s.Newest.Purged, nil
 }

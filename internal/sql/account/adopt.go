@@ -16,6 +16,11 @@ func Export(accounts system.Accounts) (all [][]byte) {
 	return all
 }
 
+// NameOfExported returns the user and host of an account that Export has returned.
+func NameOfExported(data []byte) string {
+	return decodePieces([]string{string(data)}).user.UserHostToString("`")
+}
+
 // Adoption is what Adopt has done.
 type Adoption struct {
 	Made int `json:"made"`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -65,7 +66,7 @@ func (s *Manager) describeBackup(ctx context.Context, r BackupRequest) (source s
 	request = backup.Request{
 		Description: backup.Description{Name: source.Name, Format: state.ClusterVersion(), Grants: s.Grants(state, source.Name)},
 		Retention:   r.Retention, AtLeast: state.Retention(source.ID, s.Retention), AtFirst: system.DefaultRetention,
-		Following: r.Following, Grace: backupGrace,
+		Dropped: state.IsDropped(source.ID), Following: r.Following, Grace: backupGrace,
 	}
 	request.Settings, err = json.Marshal(state.Settings(source.ID))
 	return source, request, err
@@ -102,8 +103,67 @@ func (u unexpired) Cut(ctx context.Context) (backup.Cut, error) {
 	}
 	if err = u.manager.checkNotExpired(ctx, u.ID(), u.name); err != nil {
 		cut.Release()
+	} else if state := u.manager.System.Last(); keepsHistoryOfNames(state) {
+		cut.Naming, cut.Forgotten = namingOf(state, u.ID()), state.Forgotten
 	}
 	return cut, err
+}
+
+// keepsHistoryOfNames reports whether backups have a backup.Naming, and those of a whole cluster the system database.
+func keepsHistoryOfNames(state *system.State) bool { return state.Active(version.Release040) }
+
+// namingOf returns the times for which system.State.Holder gives a database, or calls it one of several.
+func namingOf(state *system.State, id base.DatabaseID) backup.Naming {
+	d, _ := state.WithID(id.String())
+	naming := backup.Naming{}
+	for _, name := range append(state.NamesLostAfter(id, 0), d.Name) {
+		var periods backup.Periods
+		var from base.Timestamp
+		holders := state.Holders(name)
+		for i, h := range holders {
+			until := max(h.Until, h.Succeeded)
+			if i == len(holders)-1 {
+				until = backup.End
+			}
+			if h.Database == (system.Database{Name: name, ID: id}) {
+				periods = append(periods, backup.Period{From: from, Until: until})
+			}
+			from = max(from, h.Succeeded+1) // none is recorded if a database has only got its own name back
+		}
+		naming[name] = periods
+	}
+	return naming
+}
+
+// BackupSystem brings up to the present the backup of the names, accounts and settings. It returns a state
+// that is no older than that. cluster is for backup.Roster.
+func (s *Manager) BackupSystem(ctx context.Context, store *backup.Store, cluster string) (state *system.State, _ error) {
+	err := store.WhileAnswering(ctx, func(ctx context.Context) (err error) {
+		if state, err = s.System.Refresh(ctx); err == nil && keepsHistoryOfNames(state) {
+			state, err = s.copySystem(ctx, store, cluster, state.ClusterVersion())
+		}
+		if err != nil {
+			return err
+		}
+		roster := s.Roster(state)
+		roster.Cluster = cluster
+		return store.SetRoster(ctx, roster) // last, since it may say that the system database is there
+	})
+	return state, err
+}
+
+func (s *Manager) copySystem(ctx context.Context, store *backup.Store, cluster string, format version.Cluster) (*system.State, error) {
+	d, err := s.open(ctx, base.SystemDatabase)
+	if err == nil {
+		err = store.CheckCluster(ctx, cluster)
+	}
+	if err == nil { // It is small, and must reach as far back as any database does.
+		_, err = store.Update(ctx, d, backup.Request{Description: backup.Description{Format: format}, Retention: MaxRetention, AtLeast: MaxRetention, Grace: backupGrace})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.System.Refresh(ctx)
 }
 
 // BackupProgress returns that of the round under way, or nil. It fails on a node that cannot open the database.

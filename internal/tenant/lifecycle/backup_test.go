@@ -3,11 +3,14 @@ package lifecycle_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
@@ -19,14 +22,37 @@ import (
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// withVault runs a test on a node for which every URL leads to one other store.
+// withVault runs a test on a node for which the empty URL leads to one other store, and any other to one of r.others.
 func withVault(t *testing.T, test func(r *rig, vault *simstore.Store)) {
+	withVaultAt(t, version.Latest, test)
+}
+
+func withVaultAt(t *testing.T, at version.Cluster, test func(r *rig, vault *simstore.Store)) {
 	synctest.Test(t, func(t *testing.T) {
 		vault, cfg := simstore.New(simstore.NewMemory(), 1), dbtest.NewEnv(t, simstore.NewMemory()).EnvConfig
 		t.Cleanup(vault.Close)
-		cfg.OpenStore = func(context.Context, string) (objstore.Bucket, error) { return vault.Bucket("node"), nil }
+		var others sync.Map
+		cfg.OpenStore = func(_ context.Context, url string) (objstore.Bucket, error) {
+			bucket, _ := others.LoadOrStore(url, vault.Bucket("node"))
+			return bucket.(objstore.Bucket), nil
+		}
 		r := newRig(t, db.NewEnv(cfg), db.Options{}, time.Hour)
-		r.Grants = func(*system.State, string) []string { return nil }
+		r.others, r.Grants = &others, func(*system.State, string) []string { return nil }
+		r.AccountName = func(account []byte) string { return string(account) }
+		r.Roster = func(state *system.State) backup.Roster {
+			roster := backup.Roster{Format: state.ClusterVersion()}
+			for _, d := range state.Databases() {
+				roster.Databases = append(roster.Databases, backup.Entry(d))
+			}
+			for user, password := range state.Accounts.Scan(kv.Span{}) {
+				roster.Accounts = append(roster.Accounts, []byte(user+":"+password))
+			}
+			return roster
+		}
+		names, err := r.node.Open(r.ctx, base.SystemDatabase)
+		r.must(err)
+		header := kv.Write{Key: []byte("h"), Value: kv.NewValue(fmt.Appendf(nil, `{"format": %d, "version": 1}`, at))}
+		r.must(second(names.DB().Commit(r.ctx, kv.Batch{Writes: []kv.Write{header}})))
 		test(r, vault)
 	})
 }

@@ -104,7 +104,7 @@ func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as
 	}
 
 	made := system.Database{Name: as, ID: base.NewDatabaseID()}
-	return s.create(ctx, made, state.Settings(from.ID), func() (last base.Commit, err error) {
+	return s.create(ctx, made, settingsOfCopy(state.Settings(from.ID)), func() (last base.Commit, err error) {
 		err = txn.WhileStoreAnswers(ctx, d, system.GivenStoreTimeout(ctx), func(ctx context.Context) (err error) {
 			last, err = fill(ctx, d, made.ID, retention)
 			return err
@@ -117,11 +117,16 @@ func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as
 	})
 }
 
+// settingsOfCopy returns its source's, but a copy is made to be written, and has no readers yet.
+func settingsOfCopy(settings system.Settings) system.Settings {
+	settings.ReadOnly, settings.Replicas = false, 0
+	return settings
+}
+
 // create enters a copy in the system database, has write store it, and then gives it its name.
 func (s *Manager) create(ctx context.Context, as system.Database, settings system.Settings, write func() (base.Commit, error)) (Copy, error) {
 	made := Copy{Database: as}
 	unfinished := system.Tombstone{Database: made.Database, Dropped: s.now(), Stage: system.Unfinished}
-	settings.ReadOnly, settings.Replicas = false, 0 // a copy is made to be written, and has no readers yet
 	err := s.System.Apply(ctx, system.Change{
 		Bury: []system.Tombstone{unfinished}, Configure: map[base.DatabaseID]system.Settings{made.ID: settings},
 	})

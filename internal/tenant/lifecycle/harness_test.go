@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,8 @@ type rig struct {
 	t    testing.TB
 	ctx  context.Context
 	node *hosting.Node
+	// others has buckets by their URLs: see withVault.
+	others *sync.Map
 	// interloper, if it is set, acts once, just before the next tombstone of a stage is written.
 	interloper atomic.Pointer[interloper]
 	// beforeOpen, if it is set, runs once, just before the Manager next opens a database that is not the system's.

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/checkpoint"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -67,10 +68,12 @@ type Config struct {
 	HasLeftovers func(context.Context, db.Reader) (bool, error)
 	Clean        func(context.Context, base.DatabaseID) error
 	// These are for backups and recoveries. Grants returns the statements that give the rights on a database.
-	Grants   func(_ *system.State, database string) []string
-	Address  string // the objstore.AddressHash of the node's own store
-	Sizes    checkpoint.Sizes
-	Switches kv.Span // see salvage.Search
+	Grants      func(_ *system.State, database string) []string
+	Roster      func(*system.State) backup.Roster
+	AccountName func([]byte) string // of one that is in a Roster
+	Address     string              // the objstore.AddressHash of the node's own store
+	Sizes       checkpoint.Sizes
+	Switches    kv.Span // see salvage.Search
 }
 
 // Manager carries out those operations on one node. It is safe for concurrent use.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
@@ -114,17 +115,19 @@ func (s *Manager) inheritRetention(state *system.State, old, heir base.DatabaseI
 	return map[base.DatabaseID]system.Settings{old: state.Settings(old), heir: state.Settings(heir)}, map[base.DatabaseID]system.Settings{heir: settings}
 }
 
-// collectSystem collects the system database, and forgets who had a name once no
-// database can be restored to that time.
+// collectSystem collects the system database, which keeps its history for as long as any other does.
+// It forgets who had a name once no database can be restored to that time.
 func (s *Manager) collectSystem(ctx context.Context, w *target, p gc.Policy) (gc.Report, error) {
+	p.Retention = max(p.Retention, s.longestRetention(s.System.Last()))
 	r, err := s.collect(ctx, w, p)
 	state := s.System.Last()
-	longest := state.ClusterRetention(s.Retention)
-	for _, settings := range state.AllSettings() {
-		longest = max(longest, settings.Retention)
-	}
 	outlived := func(now base.Timestamp) []system.Former {
-		horizon := base.TimestampOf(now.Time().Add(-longest - 2*clock.MaxUnexplained))
+		horizon := base.TimestampOf(now.Time().Add(-s.longestRetention(state) - 2*clock.MaxUnexplained))
+		for _, t := range state.Tombstones() {
+			if t.Stage == system.Dropped { // perhaps beyond its retention: see awaitsLastRound
+				horizon = min(horizon, t.Dropped)
+			}
+		}
 		return slices.DeleteFunc(state.Formers(), func(f system.Former) bool { return max(f.Until, f.Succeeded) >= horizon })
 	}
 	if err != nil || len(outlived(s.now())) == 0 {
@@ -140,4 +143,12 @@ func (s *Manager) collectSystem(ctx context.Context, w *target, p gc.Policy) (gc
 		err = s.System.Apply(ctx, change)
 	}
 	return r, err
+}
+
+func (s *Manager) longestRetention(state *system.State) time.Duration {
+	longest := state.ClusterRetention(s.Retention)
+	for _, settings := range state.AllSettings() {
+		longest = max(longest, settings.Retention)
+	}
+	return longest
 }

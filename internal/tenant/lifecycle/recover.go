@@ -23,6 +23,8 @@ type RecoveryRequest struct {
 	// ReadOnly writes nothing to the backup.
 	// Off by default: see --read-only in cmd/varve/recover.go.
 	ReadOnly bool
+	// Settings is nil unless the database is part of a Cluster that has just been found, and is to have those.
+	Settings *system.Settings
 }
 
 // Recovered is such a database.
@@ -31,9 +33,8 @@ type Recovered struct {
 	Source base.DatabaseID
 	// Grants are those that the source had. They belong to its name and its cluster, so none has been made.
 	Grants []string
-	// Obstacle, unless it is empty, says why the commit after Last is lost, and so all those up to Known.
-	Obstacle string
-	Known    base.Commit
+	// Lacks has a sentence for each thing that is known to be missing, or may be wrong.
+	Lacks []string
 }
 
 // recoverable is a state that has been found in another store.
@@ -62,7 +63,7 @@ func (s *Manager) Recover(ctx context.Context, r RecoveryRequest) (made Recovere
 			return err
 		}
 		made = found.result
-		made.Copy, err = s.create(ctx, as, found.settings, func() (base.Commit, error) {
+		made.Copy, err = s.create(ctx, as, *cmp.Or(r.Settings, new(settingsOfCopy(found.settings))), func() (base.Commit, error) {
 			return db.Recover(ctx, s.Env, as.ID, found.Recovery, s.Sizes)
 		})
 		return err
@@ -79,30 +80,59 @@ func CheckRecoverable(state *system.State, format version.Cluster) error {
 	return here.Require(version.Release030, "A recovery")
 }
 
-func (s *Manager) findRecoverable(ctx context.Context, store *backup.Store, r RecoveryRequest, as base.DatabaseID, found *recoverable) error {
-	backups, err := store.Find(ctx, r.Database)
+// look returns how a recovery is to find the last links of a backup.
+func look(ctx context.Context, store *backup.Store, r RecoveryRequest) (backup.Look, error) {
+	if !r.ReadOnly {
+		return backup.Prove, nil
+	}
+	return backup.Glance, awaitFresh(ctx, store, r)
+}
+
+func awaitFresh(ctx context.Context, store *backup.Store, r RecoveryRequest) error {
+	if r.Settings != nil { // FindCluster has waited
+		return nil
+	}
+	return store.AwaitFresh(ctx)
+}
+
+func adviseReadOnly(r RecoveryRequest, err error) error {
+	if !r.ReadOnly && errors.Is(err, objstore.ErrRejected) {
+		return fmt.Errorf("%w: it cannot be told to keep what the recovery needs; if nothing is writing to it, recover with --read-only (%v)", backup.ErrRefused, err)
+	}
+	return err
+}
+
+func (s *Manager) findRecoverable(ctx context.Context, store *backup.Store, r RecoveryRequest, as base.DatabaseID, into *recoverable) error {
+	look, err := look(ctx, store, r)
 	if err != nil {
 		return err
-	} else if len(backups) == 0 {
-		return s.findReplicated(ctx, store, r, found)
 	}
-	m, err := backup.Choose(backups, r.At)
-	if err == nil {
-		err = CheckRecoverable(s.System.Last(), m.Format)
-	}
+	m, err := store.Find(ctx, r.Database, r.At, look)
 	if err != nil {
+		return adviseReadOnly(r, err)
+	} else if m.Manifest == nil {
+		return s.findReplicated(ctx, store, r, into)
+	} else if err := cmp.Or(checkNotSystem(m.Latest.DB), CheckRecoverable(s.System.Last(), m.Format)); err != nil {
 		return err
 	}
-	if found.Origin.Held = !r.ReadOnly; found.Origin.Held {
-		if m, err = store.Hold(ctx, m.Latest.DB, as); errors.Is(err, objstore.ErrRejected) {
-			return fmt.Errorf("%w: it cannot be told to keep what the recovery needs; if nothing is writing to it, recover with --read-only (%v)", backup.ErrRefused, err)
-		} else if err != nil {
-			return err
+	if into.Origin.Held = !r.ReadOnly; into.Origin.Held {
+		if m.Manifest, err = store.Hold(ctx, m.Latest.DB, as); err != nil {
+			return adviseReadOnly(r, err)
 		}
 	}
-	found.result = Recovered{Source: m.Latest.DB, Grants: m.Grants}
-	found.From, err = store.Edition(ctx, m, r.At)
-	return cmp.Or(err, json.Unmarshal(m.Settings, &found.settings))
+	into.result = Recovered{Source: m.Latest.DB, Grants: m.Grants}
+	if m.Outdated != "" {
+		into.result.Lacks = []string{m.Outdated}
+	}
+	into.From, err = store.Edition(ctx, m.Manifest, r.At)
+	return cmp.Or(err, json.Unmarshal(m.Settings, &into.settings))
+}
+
+func checkNotSystem(id base.DatabaseID) error {
+	if id == base.SystemDatabase {
+		return fmt.Errorf("%w: only --all recovers the system database", ErrInvalid)
+	}
+	return nil
 }
 
 // RecoveryProgress returns how much a recovered database has copied, or nil if it needs nothing from another store.

@@ -323,7 +323,7 @@ func (s *Manager) collectTombstone(ctx context.Context, w *target, p gc.Policy, 
 	switch {
 	case err != nil, t.Stage == system.Erased && !over:
 		return r, err
-	case !over:
+	case !over, t.Stage == system.Dropped && s.awaitsLastRound(ctx, t):
 		return s.collect(ctx, w, p)
 	case t.Stage == system.Dropped:
 		w.lookedAt = 0

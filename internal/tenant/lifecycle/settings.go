@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -37,6 +38,15 @@ func ParseDuration(text string) (time.Duration, error) {
 	}
 	n, err := strconv.ParseUint(days, 10, 16)
 	return time.Duration(n) * 24 * time.Hour, err
+}
+
+// ParseSettings reads a database's settings as JSON, and checks them.
+func ParseSettings(text string) (*system.Settings, error) {
+	var settings system.Settings
+	if err := json.Unmarshal([]byte(text), &settings); err != nil || settings.Replicas < 0 {
+		return nil, fmt.Errorf("%w: %q are not a database's settings", ErrInvalid, text)
+	}
+	return &settings, cmp.Or(CheckRetention(cmp.Or(settings.Retention, MinRetention)), CheckPace(cmp.Or(settings.Pace, MinPace)))
 }
 
 // CheckPace returns ErrInvalid unless a limit on a log's requests a second is within bounds.

@@ -34,6 +34,13 @@ func Dropping(d Database, now time.Time) Tombstone {
 	return Tombstone{Database: d, Dropped: base.TimestampOf(now), Until: base.TimestampOf(now.Add(dropLimit))}
 }
 
+// WasReplaced reports whether a database is dropped, and its name is known to have had its next holder before that drop ended.
+func (s *State) WasReplaced(f Former) bool {
+	t, _ := s.Tombstone(f.ID)
+	ended := t.Until.Time().Sub(t.Dropped.Time()) < lateLimit
+	return s.IsDropped(f.ID) && t.Database == f.Database && ended && f.Turn > 0 && t.Dropped <= f.Succeeded && f.Succeeded < t.Until
+}
+
 // AwaitDrops returns when every node has heard of each drop of a name that has
 // been made. Whoever made one may still be waiting, or have been cut short.
 func (c *Cache) AwaitDrops(ctx context.Context, name string) error {

@@ -43,6 +43,15 @@ func (s *State) formersOf(name string) (formers []Former) {
 	return append(unrecorded, formers...)
 }
 
+// Holders returns those that are known to have had a name, oldest first. The one that has it now has no times.
+func (s *State) Holders(name string) []Former {
+	holders := s.formersOf(name)
+	if d, ok := s.Lookup(name); ok {
+		holders = append(holders, Former{Database: d})
+	}
+	return holders
+}
+
 // lostBy returns the records of the names that a database has lost.
 func (s *State) lostBy(id base.DatabaseID) []Former { return withPrefix(&s.formers.index, idPart(id)) }
 
@@ -98,10 +107,7 @@ func (e *AmbiguousError) Error() string {
 // that the first to get it. That one may since have expired. If no database is
 // known to have had the name, it returns the zero Database.
 func (s *State) Holder(name string, at base.Timestamp) (Database, error) {
-	holders := s.formersOf(name)
-	if d, ok := s.Lookup(name); ok {
-		holders = append(holders, Former{Database: d})
-	}
+	holders := s.Holders(name)
 	if len(holders) == 0 {
 		return Database{}, nil
 	}

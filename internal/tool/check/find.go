@@ -14,10 +14,13 @@ import (
 )
 
 // Find returns the ID of the database that has a name, or failing that the last to
-// be dropped under it, from the store alone. The text of an ID stands for itself.
+// be dropped under it, from the store alone. The text of an ID stands for itself, if the store has any object of that.
 func Find(ctx context.Context, env *db.Env, name string) (id base.DatabaseID, _ error) {
 	if id.UnmarshalText([]byte(name)) == nil {
-		return id, nil
+		_, unread := manifest.Peek(ctx, env.Store, id, 1)
+		if listed, err := env.Store.List(ctx, id.String()+"/", "", 1); err != nil || len(listed) > 0 || unread == nil {
+			return id, err
+		}
 	}
 	if _, err := manifest.Peek(ctx, env.Store, base.SystemDatabase, 1); errors.Is(err, objstore.ErrNotFound) {
 		return id, errors.New("the store holds no Varve databases under this prefix")

@@ -78,6 +78,12 @@ func TestBackups(t *testing.T) {
 	}
 }
 
+func TestSeedsThatHaveFailed(t *testing.T) {
+	for _, seed := range []uint64{8} {
+		simulate(t, seed, []simstore.Faults{simstore.Typical(), simstore.Hostile()}[seed%2], (*world).live)
+	}
+}
+
 func (w *world) writeSome(most int) {
 	for range 1 + w.IntN(most) {
 		w.write()

@@ -59,11 +59,11 @@ func (w *world) audit() (*backup.Manifest, check.Report) {
 	ctx, frozen := context.Background(), w.replicate(w.inVault, 0, true)
 	env := newEnv(frozen, frozen, db.EnvConfig{})
 	defer env.Cache.Close()
-	found, err := otherStore(env).Find(ctx, name)
-	if !w.judge("finding the backup", err) || len(found) == 0 {
+	found, err := otherStore(env).Find(ctx, name, backup.End, backup.Glance)
+	if !w.judge("finding the backup", err) || found.Manifest == nil {
 		return nil, check.Report{}
 	}
-	m := found[0]
+	m := found.Manifest
 	report, err := check.RunBackup(ctx, env, otherStore(env), m, false)
 	if w.judge("checking the backup", err) && len(report.Problems) > 0 {
 		w.fail("damage: manifest %d of the backup: %s", m.Number, report.Problems[0])

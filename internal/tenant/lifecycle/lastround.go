@@ -1,0 +1,102 @@
+package lifecycle
+
+import (
+	"context"
+	"slices"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// A database that loses its name between two rounds has commits that no round of that name would copy.
+// So each run of a backup ends by giving such databases a last round.
+
+// Departure is a database that has lost a name, and a time after its last commit under that name.
+type Departure struct {
+	system.Database
+	Until base.Timestamp
+}
+
+// Departures lists the databases that have lost a name since it was first backed up to a store, or with ""
+// those that have been dropped since the cluster was. It leaves out those whose retention has ended.
+func (s *Manager) Departures(ctx context.Context, store *backup.Store, name string) (departures []Departure, _ error) {
+	state, err := s.System.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if name == "" {
+		for _, t := range state.Tombstones() {
+			departures = append(departures, Departure{t.Database, max(t.Dropped, t.Until)})
+		}
+	}
+	holder, _ := state.Find(name)
+	for _, f := range state.Holders(name) {
+		if f.Name == name && holder.Name == name && f.ID != holder.ID {
+			departures = append(departures, Departure{f.Database, max(f.Until, f.Succeeded)})
+		}
+	}
+	departures = slices.DeleteFunc(departures, func(d Departure) bool {
+		_, kept := state.WithID(d.ID.String())
+		return !kept
+	})
+	if len(departures) == 0 {
+		return nil, nil
+	}
+	err = store.WhileAnswering(ctx, func(ctx context.Context) error {
+		began, err := store.Began(ctx, name)
+		departures = slices.DeleteFunc(departures, func(d Departure) bool { return d.Until < began })
+		return err
+	})
+	return departures, err
+}
+
+// LastRound backs up a database that has lost a name, unless its backup reaches that far, or has been erased by hand.
+func (s *Manager) LastRound(ctx context.Context, r BackupRequest, until base.Timestamp) error {
+	store, err := s.Env.Stores.At(ctx, r.URL)
+	if err != nil {
+		return err
+	}
+	source, _, err := s.describeBackup(ctx, r)
+	if err != nil {
+		return err
+	}
+	m, err := store.Recent(ctx, source.ID)
+	if err != nil || m.Periods.Until() >= until {
+		return err
+	} else if m.Latest == nil {
+		if erased, err := s.wasErased(ctx, store, source); err != nil || erased {
+			return err
+		}
+	}
+	_, err = s.Backup(ctx, r)
+	return err
+}
+
+// wasErased is for a database that seems to have no backup. One that was begun has been erased, unless
+// the pin shows that its first round was cut short, or its manifests are only too new to be listed.
+func (s *Manager) wasErased(ctx context.Context, store *backup.Store, d system.Database) (erased bool, _ error) {
+	err := store.WhileAnswering(ctx, func(ctx context.Context) (err error) {
+		erased, err = store.HasOnlyEntered(ctx, d.Name, d.ID)
+		return err
+	})
+	if !erased {
+		return false, err
+	}
+	m, err := manifest.Newest(ctx, s.Env.StoreFor(d.ID), d.ID)
+	return err == nil && !slices.ContainsFunc(m.Backups, func(p manifest.BackupPin) bool { return p.For == store.Address && p.Since == 0 }), err
+}
+
+// awaitsLastRound reports whether a backup lacks some commits of a dropped database, and has pinned them.
+func (s *Manager) awaitsLastRound(ctx context.Context, t system.Tombstone) bool {
+	m, err := manifest.Listed(ctx, s.Env.StoreFor(t.ID), t.ID)
+	if err != nil {
+		return !base.IsCorruption(err)
+	}
+	last := max(t.Dropped, t.Until)
+	if m.Released() { // so every commit is archived
+		last = min(last, m.Archived.Time)
+	}
+	return m.HeldBack(last, s.now()) < last
+}

@@ -1,0 +1,184 @@
+package lifecycle_test
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// recovered checks what a recovery says, and returns what it lacks.
+func (r *rig) recovered(request lifecycle.RecoveryRequest, want string) []string {
+	r.t.Helper()
+	request.As = base.NewDatabaseID().String()[:20]
+	got, err := r.Recover(r.ctx, request)
+	r.must(err)
+	r.says(request.As, want)
+	return got.Lacks
+}
+
+func (r *rig) cluster(url string, at base.Timestamp, lacks string) lifecycle.Cluster {
+	r.t.Helper()
+	c, err := r.FindCluster(r.ctx, lifecycle.RecoveryRequest{URL: url, At: at})
+	r.must(err)
+	if got := strings.Join(c.Lacks, " / "); !regexp.MustCompile(lacks).MatchString(got) {
+		r.t.Errorf("it lacks %q, not %q", got, lacks)
+	}
+	return c
+}
+
+func (r *rig) setPassword(user, password string) {
+	r.must(r.System.Apply(r.ctx, system.Change{AccountRows: []system.Row{{Key: []byte(user), Value: []byte(password)}}}))
+}
+
+func later() base.Timestamp {
+	time.Sleep(time.Second)
+	defer time.Sleep(time.Second)
+	return base.TimestampOf(time.Now())
+}
+
+func TestARecoveryHasTheLastRoundThoughTheStoreHidesIt(t *testing.T) {
+	for _, readOnly := range []bool{false, true} {
+		for _, all := range []bool{false, true} {
+			withVault(t, func(r *rig, vault *simstore.Store) {
+				r.create("shop")
+				r.say("shop", "old")
+				r.runBackup("", "", toTheEnd)
+				time.Sleep(time.Minute)
+				stale := simstore.Fixed(20 * time.Second)
+				vault.SetFaults(simstore.Faults{StaleListings: stale, Cached404s: stale})
+				store, _ := r.Env.Stores.At(r.ctx, "")
+				r.must(second(store.Find(r.ctx, "shop", backup.End, backup.Glance))) // as a check does
+				r.must(second(store.Last(r.ctx, base.SystemDatabase, backup.Glance)))
+				handovers["replace"](r)
+				r.say("shop", "new")
+				r.runBackup("", "", toTheEnd)
+				request := lifecycle.RecoveryRequest{Database: "shop", At: backup.End, ReadOnly: readOnly}
+				if all {
+					c, err := r.FindCluster(r.ctx, request)
+					r.must(err)
+					request.Database, request.Settings = c.Databases[0].ID.String(), new(system.Settings)
+				}
+				r.recovered(request, "new")
+			})
+		}
+	}
+}
+
+func TestOnlyAReplacedDatabaseStandsInForOneWhoseFirstRoundWasCutShort(t *testing.T) {
+	for handover, lacks := range map[string]string{"replace": "this is the one before", "drop and create": "^$"} {
+		withVault(t, func(r *rig, _ *simstore.Store) {
+			old := r.create("shop").ID()
+			r.runBackup("", "", toTheEnd)
+			handovers[handover](r)
+			r.runBackup("", "", func() bool { return false })
+			if c := r.cluster("", backup.End, lacks); c.Databases[0].ID == old != (handover == "replace") {
+				t.Errorf("after %s, shop is %v, and was %v", handover, c.Databases[0].ID, old)
+			}
+		})
+	}
+}
+
+func TestADroppedDatabaseAwaitsItsLastRoundBeyondItsRetention(t *testing.T) {
+	withVault(t, func(r *rig, vault *simstore.Store) {
+		id := r.create("shop").ID()
+		r.runBackup("", "shop", toTheEnd)
+		time.Sleep(time.Second)
+		at := r.say("shop", "last")
+		handovers["drop and create"](r)
+		time.Sleep(24 * time.Hour)
+		r.runBackup("", "shop", toTheEnd)
+		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: at}, "last")
+		time.Sleep(time.Hour)
+		if r.state().IsDropped(id) {
+			t.Error("it is still kept")
+		}
+	})
+}
+
+func TestATenantThatWasErasedFromABackupIsNotCopiedAgain(t *testing.T) {
+	withVault(t, func(r *rig, vault *simstore.Store) {
+		prefix, bucket := backup.Prefix+r.create("shop").ID().String(), vault.Bucket("operator")
+		r.runBackup("", "", toTheEnd)
+		time.Sleep(time.Second)
+		r.drop("shop")
+		entries, _ := bucket.List(r.ctx, prefix, "", 1000)
+		for _, entry := range entries {
+			r.must(bucket.Delete(r.ctx, []string{entry.Name}))
+		}
+		r.runBackup("", "", toTheEnd)
+		if entries, _ = bucket.List(r.ctx, prefix, "", 1000); len(entries) > 0 {
+			t.Errorf("the backup has %v", entries)
+		}
+	})
+}
+
+func TestABackupOfRelease030LeavesWhatItCannotTellToTheOperator(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		old := r.create("shop").ID()
+		r.create("steady")
+		r.setPassword("app", "old")
+		r.setPassword("clerk", "same")
+		first := r.say("shop", "first")
+		beforeAny := later()
+		r.runBackup("", "", toTheEnd)
+		r.say("shop", "second")
+		r.create("fresh")
+		at := later()
+		r.create("late")
+		r.setPassword("app", "new")
+		r.must(second(r.Restore(r.ctx, "shop", first, "copy")))
+		r.must(r.Rename(r.ctx, "copy", "", "shop", true))
+		r.runBackup("", "", toTheEnd)
+
+		r.cluster("", backup.End, "^$")
+		r.cluster("", beforeAny, "are not known")
+		c := r.cluster("", at, "app:new was left out.*"+old.String()+" was left out")
+		if got := fmt.Sprintf("%s %s %s %d", c.Accounts, c.Databases[0].Name, c.Databases[1].Name, len(c.Databases)); got != "[clerk:same] steady fresh 2" {
+			t.Errorf("recovered %s", got)
+		}
+		r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: at})), backup.ErrRefused)
+		r.recovered(lifecycle.RecoveryRequest{Database: old.String(), At: at}, "second")
+		time.Sleep(time.Second)
+		r.backUp(old.String(), false)
+		r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: backup.End})), backup.ErrRefused)
+
+		r.must(r.System.Apply(r.ctx, system.Change{Finalise: version.Release040}))
+		r.runBackup("", "", toTheEnd)
+		r.cluster("", at, "^$")
+		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: backup.End}, "first")
+	})
+}
+
+func TestAReplicaSaysWhichNamesAndAccountsItLacks(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.say("shop", "old")
+		before := r.objects()
+		r.setPassword("app", "new")
+		during := r.objects()
+		handovers["replace"](r)
+		r.say("shop", "new")
+
+		url := r.replicate(func(name string) bool {
+			return strings.HasPrefix(name, base.SystemDatabase.String()) && !slices.Contains(before, name)
+		})
+		r.cluster(url, backup.End, "^the name of database "+r.open("shop").ID().String())
+		url = r.replicate(func(name string) bool {
+			return !slices.Contains(before, name) && (slices.Contains(during, name) || strings.HasPrefix(name, base.SystemDatabase.String()+"/archive/"))
+		})
+		r.cluster(url, backup.End, "changes to names, accounts and settings after .* are lost")
+		if lacks := r.recovered(lifecycle.RecoveryRequest{Database: "shop", URL: url, At: backup.End}, "old"); len(lacks) == 0 {
+			t.Error("an outdated name was not reported")
+		}
+	})
+}

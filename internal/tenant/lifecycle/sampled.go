@@ -1,0 +1,100 @@
+package lifecycle
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// sampledCluster is FindCluster for a backup of release 0.3.0, which has only a roster for each run that found a change.
+// What two rosters agree on is taken to have held between them. The rest is left to the operator.
+func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, r RecoveryRequest) (c Cluster, _ error) {
+	before, after, err := store.Rosters(ctx, r.At)
+	if err == nil && before != nil && after == nil && !r.ReadOnly { // a link that proved it the last would say that it still held
+		if err = store.AwaitFresh(ctx); err == nil {
+			before, after, err = store.Rosters(ctx, r.At)
+		}
+	}
+	switch {
+	case err != nil:
+		return c, err
+	case before == nil && after == nil:
+		return s.replicatedCluster(ctx, store, r)
+	case cmp.Or(before, after).IsSuperseded():
+		return c, fmt.Errorf("%w: its names and accounts, %s%v/, are missing", backup.ErrRefused, backup.Prefix, base.SystemDatabase)
+	case before == nil:
+		before = after
+		c.Lacks = []string{fmt.Sprintf("the names, accounts and settings at %v are not known; these are the first that were backed up, at %v", r.At, after.Written)}
+	case after == nil || before.Written == r.At:
+		after = before
+	}
+	c.Roster, c.Own = before.Roster, map[base.DatabaseID]system.Settings{}
+	between := fmt.Sprintf("at an unknown time between %v and %v", before.Written, after.Written)
+	if !slices.Equal(before.Settings, after.Settings) {
+		c.Lacks = append(c.Lacks, "the cluster's settings changed "+between+"; these are the earlier ones")
+	}
+	var changed [][]byte
+	c.Accounts, changed = agreed(before.Accounts, after.Accounts, func(account []byte) string { return string(account) })
+	var lacks []string
+	for _, account := range changed {
+		lacks = append(lacks, fmt.Sprintf("%s was left out, since it changed %s: give --to one of those times, or make it anew", s.AccountName(account), between))
+	}
+	c.Lacks = append(c.Lacks, slices.Compact(slices.Sorted(slices.Values(lacks)))...)
+	err = c.keepAgreedDatabases(ctx, store, after.Databases, r.At, between)
+	return c, err
+}
+
+// agreed returns what two lists both have, and what only one has.
+func agreed[T any, K comparable](a, b []T, key func(T) K) (both, one []T) {
+	count := map[K]int{}
+	for _, v := range slices.Concat(a, b) {
+		count[key(v)]++
+	}
+	return slices.DeleteFunc(slices.Clone(a), func(v T) bool { return count[key(v)] == 1 }),
+		slices.DeleteFunc(slices.Concat(a, b), func(v T) bool { return count[key(v)] > 1 })
+}
+
+func (c *Cluster) keepAgreedDatabases(ctx context.Context, store *backup.Store, later []backup.Entry, at base.Timestamp, between string) error {
+	both, one := agreed(c.Databases, later, func(d backup.Entry) backup.Entry { return d })
+	all := slices.Concat(both, one)
+	backups := make([]*backup.Manifest, len(all))
+	var group errgroup.Group
+	group.SetLimit(parallelLooks)
+	for i, d := range all {
+		group.Go(func() (err error) {
+			backups[i], err = store.Last(ctx, d.ID, backup.Glance)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	c.Databases = nil
+	for i, d := range all {
+		m, isAgreed := backups[i], i < len(both)
+		isNew := !isAgreed && slices.Contains(later, d)
+		isContested := slices.ContainsFunc(one, func(other backup.Entry) bool { return other != d && (other.ID == d.ID || other.Name == d.Name) })
+		switch {
+		case m.Latest == nil:
+			c.Lacks = append(c.Lacks, fmt.Sprintf("%s is lost, since no round of it had ended; varve recover %[1]s gives any earlier database of that name", d.Name))
+		case isNew && at < m.Periods[0].From: // it had yet to be made
+		case isAgreed, isNew && !isContested && m.Latest.Horizon < m.Periods[0].From: // it had been created; a copy's history begins before it does
+			var own system.Settings
+			if err := json.Unmarshal(m.Settings, &own); err != nil {
+				return err
+			}
+			c.Databases, c.Own[d.ID] = append(c.Databases, d), own
+		default:
+			c.Lacks = append(c.Lacks, fmt.Sprintf("database %v was left out, since it got or lost the name %s %s: if you want it, recover it by that ID", d.ID, d.Name, between))
+		}
+	}
+	return nil
+}
