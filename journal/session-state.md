@@ -72,8 +72,7 @@ Only the last was built, with one excuse that is described below. `txn/lag.go` n
 A miss is a conflict, so a replay cures it when the earlier answers still hold.
 
 **Wrong guess: a transaction shorter than a trip to the store is never hit**, since a commit takes that long to become durable. But the first reply itself waits for the store, and commits that were
-appended meanwhile become durable with the one that it waits for. Such a commit overlapped the statement, so nothing that the client did led to it. It is now excused for a second, which still ends a poll.
-A commit that begins after a reply counts at once.
+appended meanwhile become durable with the one that it waits for. Such a commit overlapped the statement, so nothing that the client did led to it. It was excused for a second, which [broke the promise](bugs/read-committed-missed-an-overlapping-commit.md), and no longer is.
 
 These are transactions that failed, of all that ran. Four PyMySQL clients read for 8 s while four inserted without pause, on `varve dev --nodes 2` with its default latency. Each is one run.
 

@@ -2,67 +2,108 @@ package txn
 
 import (
 	"slices"
-	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-// A transaction keeps its snapshot once something that it has read has changed, and a read-only one always does. That is
-// serializable, but a client that asked for READ COMMITTED expects each statement to see every acknowledged commit.
+// A transaction keeps its snapshot once something that it has read has changed. That is serializable, but a client that asked
+// for READ COMMITTED expects each statement to see every acknowledged commit, and a lock's holder expects to see the last one's.
 // This file tells whether a statement has missed one. A commit that is not yet visible has not been acknowledged, and
 // one that changed nothing which the statement used makes no difference, so neither counts.
 
 // lag is what a statement has read from a snapshot that is older than it should be.
 type lag struct {
-	due   base.Seq // the last commit that was visible when the statement began; zero unless ExpectCurrent was called
+	due   base.Seq // the last commit that the statement should see; zero if any snapshot will do
+	floor base.Seq // the last that every statement should see
 	reads shownReads
-}
-
-// A reply may wait for the store, and other commits become visible with the one that it waits for. They overlapped the statement,
-// so nothing that its client did has led to them. Counting those at once would fail a tenth of the pages that count the rows of
-// a busy table and then list them. They count only after overlapGrace, so that a poll still ends.
-const overlapGrace = time.Second
-
-// overlap is the commits that were appended before the first reply from a snapshot.
-type overlap struct {
-	after, upTo base.Seq
-	until       time.Time
-}
-
-// NoteAnswered follows each statement of a client that expects current answers, once its reply may be sent.
-func (t *Txn) NoteAnswered() {
-	if t.snap != nil && (t.overlap.until.IsZero() || t.overlap.after != t.snap.Seq()) {
-		t.overlap = overlap{t.snap.Seq(), t.m.recent.load().last, time.Now().Add(overlapGrace)}
-	}
 }
 
 // ExpectCurrent comes before a statement that should see every visible commit. The next BeginStatement ends that.
 // A replica cannot tell what it has missed, so only a transaction's first statement is sure to be current there.
 func (t *Txn) ExpectCurrent() {
-	if t.m.replica != nil {
+	if t.m.replica == nil {
+		t.lag.due = t.m.db.Visible()
+		t.CatchUp()
+	}
+}
+
+// ExpectCurrentFromNow is ExpectCurrent for the rest of the transaction, as to the commits that are visible now.
+func (t *Txn) ExpectCurrentFromNow() error {
+	if t.m.replica != nil && t.snap != nil {
+		return ErrConflict
+	}
+	t.ExpectCurrent()
+	t.lag.floor = t.lag.due
+	return nil
+}
+
+// CatchUp is Refresh for a read-only transaction too. It reports whether later reads will see every commit that is visible now.
+func (t *Txn) CatchUp() bool {
+	if t.snap == nil || t.m.replica != nil {
+		return t.snap == nil
+	}
+	due := t.m.db.Visible()
+	if !t.opts.ReadOnly {
+		t.Refresh()
+	} else if t.snap.Seq() < due && !t.opts.Dated {
+		t.advanceReadOnly()
+	}
+	return t.snap.Seq() >= due
+}
+
+// Seq returns the last commit in the snapshot, or zero before the first read.
+func (t *Txn) Seq() base.Seq {
+	if t.snap == nil {
+		return 0
+	}
+	return t.snap.Seq()
+}
+
+// KeepReads lets a OneShot read-only transaction catch up after it has read rows. Most never need to, and are spared the record.
+func (t *Txn) KeepReads() { t.keepsReads = true }
+
+// keepRead notes a read of a read-only transaction, which has no read set.
+func (t *Txn) keepRead(key []byte, span func() kv.Span) {
+	switch schema := t.m.schema.Load(); {
+	case schema != nil && schema.span.Contains(key):
+		t.readSchema = schema
+	case !t.keepsReads:
+		t.kept.all = true
+	case !t.kept.all:
+		t.kept.add(shownRead{span: span(), anyWrite: true})
+	}
+}
+
+func (t *Txn) advanceReadOnly() {
+	if t.kept.all {
 		return
 	}
-	t.lag = lag{due: t.m.db.Visible()}
-	t.Refresh()
+	snap, err := t.m.lasting()
+	if err != nil { // the old snapshot is still right, and Confirm will report a closed database
+		return
+	}
+	changed := func(read shownRead) bool { return t.m.recent.lastChange(read, t.snap.Seq(), snap.Seq()) != 0 }
+	if slices.ContainsFunc(t.kept.reads, changed) || t.readSchema != nil && changed(shownRead{span: t.readSchema.span, anyWrite: true}) {
+		snap.Close()
+		t.kept = shownReads{all: true}
+		return
+	}
+	old := t.snap
+	t.snap, t.mayMeet = snap, t.m.recent.load().last
+	t.retire(old)
 }
 
 // MissedCommit reports whether a commit that was visible at ExpectCurrent has changed what has been read since the last call of either.
 // It errs towards true if there were very many reads, or the snapshot is very old.
 func (t *Txn) MissedCommit() bool {
-	if !t.lags() {
-		return false
-	}
 	read := t.lag.reads
 	t.lag.reads = shownReads{}
-	recent, after := t.m.recent.load(), t.snap.Seq()
-	if t.overlap.after == after && time.Now().Before(t.overlap.until) {
-		after = max(after, t.overlap.upTo)
-	}
-	if after >= t.lag.due || !read.all && len(read.reads) == 0 {
+	if !t.lags() || !read.all && len(read.reads) == 0 {
 		return false
 	}
-	return read.all || recent.lastOf(after, min(t.lag.due, recent.last), func(f *footprint) bool {
+	recent := t.m.recent.load()
+	return read.all || recent.lastOf(t.snap.Seq(), min(t.lag.due, recent.last), func(f *footprint) bool {
 		return slices.ContainsFunc(read.reads, f.changes)
 	}) != 0
 }

@@ -109,7 +109,7 @@ func (m *Manager) Stats() Stats {
 // Begin starts a transaction. It takes no snapshot until its first read.
 func (m *Manager) Begin(opts Options) *Txn {
 	opts.ReadOnly = opts.ReadOnly || m.view != nil || m.replica != nil
-	t := &Txn{m: m, opts: opts, shown: opts.shownReads(), barriers: m.barriers.Load()}
+	t := &Txn{m: m, opts: opts, shown: opts.shownReads(), barriers: m.barriers.Load(), keepsReads: !opts.OneShot}
 	t.reads.number = m.begun.Add(1)
 	if !opts.ReadOnly {
 		t.takeWorkspace()

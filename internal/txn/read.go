@@ -213,7 +213,7 @@ func (t *Txn) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, er
 
 // BeginStatement is Refresh for a client's next statement, which has its own time to wait for leaders.
 func (t *Txn) BeginStatement() {
-	t.outwaited, t.lag = false, lag{}
+	t.outwaited, t.lag = false, lag{due: t.lag.floor, floor: t.lag.floor}
 	t.Refresh()
 }
 

@@ -33,6 +33,7 @@ func (t *Txn) startDated() error {
 
 // fetchVisible reads a key for a read-only transaction.
 func (t *Txn) fetchVisible(ctx context.Context, key []byte, unused Parts) (kv.Value, error) {
+	t.keepRead(key, func() kv.Span { return kv.Point(key) })
 	value, err := t.fetch(ctx, key)
 	if err != nil || max(t.snap.Seq(), t.mayMeet) <= t.m.source.Visible() {
 		return value, err

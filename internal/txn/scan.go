@@ -318,6 +318,9 @@ func (s *scan) openSource() error {
 	if err := t.fixIncrementsIn(s.rest); err != nil {
 		return err
 	}
+	if t.opts.ReadOnly {
+		t.keepRead(s.rest.Start, func() kv.Span { return s.rest })
+	}
 	snap, w := t.snap, t.watch(s.ctx)
 	s.snap, s.watch, s.trusted = snap, w, s.rest
 	s.invisible.After, s.invisible.UpTo = t.m.source.Visible(), t.mayMeet

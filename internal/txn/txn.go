@@ -208,10 +208,14 @@ type Txn struct {
 	outwaited bool     // its last wait for leaders timed out, and came after the last BeginStatement
 	shown     shownReads
 	lag       lag
-	overlap   overlap
 	writes    writeSet
 	uploads   []*upload
 	private   *Changes // nil unless it is on a Private, and so has no Manager
+
+	// These stand in for the read set, if it is read-only: see keepRead.
+	keepsReads bool
+	kept       shownReads
+	readSchema *schemaCache
 
 	stalls    atomic.Int64
 	stopwatch stopwatch

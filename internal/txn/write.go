@@ -78,6 +78,11 @@ type Savepoint struct {
 // Savepoint marks the writes made so far. It costs nothing to drop.
 func (t *Txn) Savepoint() Savepoint { return Savepoint{t.writes.freeze(), t.restarts} }
 
+// WroteSince reports whether anything has been written since sp was made, or last returned to.
+func (t *Txn) WroteSince(sp Savepoint) bool {
+	return t.writes.changes != sp.writes.changes || t.writes.bytes != sp.writes.bytes
+}
+
 // RollbackTo undoes the writes since sp. Locks stay, as in MySQL, and so does
 // the read set, since the client may act on what it saw.
 func (t *Txn) RollbackTo(sp Savepoint) {

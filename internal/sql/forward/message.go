@@ -63,6 +63,9 @@ const (
 	hasMoment         // that follows the schemas
 	Withheld          // a reply to a Request that was Held has yet to be confirmed
 	MustWrite         // the statement was not run, and is to be sent again as parse.Statement.AsWrite makes it
+
+	// A node of release 0.3.0 ignores this, and never sets it.
+	OpensNothing // the statement is a CALL that has failed, and would have left no transaction open anyway
 )
 
 // Has reports whether flag is set.

@@ -158,7 +158,7 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 	if err != nil {
 		return nil, err
 	}
-	main, d := l.cfg.Host.Main()
+	_, d := l.cfg.Host.Main()
 	acquired, err := l.acquire(ctx, name, home, seconds, cmp.Or(d, l.tablesIn))
 	if err != nil {
 		return nil, err
@@ -173,6 +173,9 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 	if err == nil {
 		err = l.confirmGrant(ctx, home)
 	}
+	if err == nil {
+		err = l.cfg.Host.SeeLastHolder()
+	}
 	if err != nil {
 		if acquired {
 			l.named.Release(name)
@@ -181,9 +184,6 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 		return nil, err
 	}
 	l.noteGrant(name, home)
-	if main != nil { // a procedure goes on in the same statement, to read what the last holder wrote
-		main.Refresh()
-	}
 	return int8(1), nil
 }
 

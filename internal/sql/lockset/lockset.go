@@ -63,6 +63,8 @@ type Host interface {
 	Follow(*base.Elsewhere) error
 	// Prepare comes before a function answers or, unless it only asks, changes a lock. After undo, the statement can still go to another node.
 	Prepare(onlyAsks bool) (undo func(), _ error)
+	// SeeLastHolder follows a grant. From then on the transaction reads what the last holder wrote, or fails.
+	SeeLastHolder() error
 	// Main returns the transaction on the database whose rows are in use, and that database, or nils.
 	Main() (*txn.Txn, *storage.Database)
 }

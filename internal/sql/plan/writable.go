@@ -58,7 +58,8 @@ type Writer interface {
 	Truncate() error
 	// Savepoint returns a function that puts all the transaction's writes back as they are now. It can
 	// be called any number of times while the statement runs, even after that of an earlier savepoint.
-	Savepoint() (restore func())
+	// It reports whether the writes had changed.
+	Savepoint() (restore func() (changed bool))
 	// Finish follows the last change of a statement that has succeeded.
 	Finish() error
 

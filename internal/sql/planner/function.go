@@ -29,6 +29,9 @@ type StoredFunction struct {
 	Invoker plan.Definer // that view's definer, or the zero Definer
 }
 
+// CallsFunctions reports whether the plan calls any stored function.
+func (q *Query) CallsFunctions() bool { return q.routineBytes > 0 }
+
 // FunctionCaller is a session that runs stored functions.
 type FunctionCaller interface {
 	CallFunction(f *StoredFunction, args *expr.Arguments) (any, error)

@@ -50,6 +50,12 @@ type Signalled struct {
 
 	raised *mysql.SQLError   // nil unless the condition is from a SIGNAL
 	items  map[string]string // those that the SIGNAL set, such as table_name
+	chosen bool              // the routine has given raised its number or its message, and not merely passed it on
+}
+
+// Chose reports whether err is a routine's own, whatever number it has.
+func (last *Signalled) Chose(err error) bool {
+	return last.chosen && last.raised == sqlerr.Translate(err)
 }
 
 func (last *Signalled) stateOf(w *sql.Warning) string {
@@ -292,7 +298,7 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, handler *scope) error {
 		}
 	}
 	raised := code.New("%s", message)
-	*c.host.Signalled() = Signalled{raised: raised, items: items}
+	*c.host.Signalled() = Signalled{raised: raised, items: items, chosen: !handler.passesOn(raised)}
 	// If it raises an error, handle changes this to -1.
 	c.ctx.GetLastQueryInfo().RowCount.Store(0)
 	if w, mild := handled.(warning); mild && st.SqlStateValue == "" && st.ConditionName == "" { // it keeps its level
@@ -302,6 +308,11 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, handler *scope) error {
 		return warning{error: raised}
 	}
 	return raised
+}
+
+// passesOn reports whether a handler, which may be nil, has raised an error of the server's as it was.
+func (s *scope) passesOn(raised *mysql.SQLError) bool {
+	return s != nil && !s.handled.signalled.Chose(cause(s.handling)) && *sqlerr.Translate(cause(s.handling)) == *raised
 }
 
 func (c *call) text(s *scope, e *sqlparser.Expr) (text string, isNull bool, _ error) {

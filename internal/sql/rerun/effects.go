@@ -18,7 +18,7 @@ const (
 
 	// Touched has used a database.
 	Touched
-	// Changed has left in the session what outlasts its failure: a variable, a savepoint, or a procedure's earlier writes.
+	// Changed may have left in the session what outlasts its failure: a variable, or the work of a procedure's earlier statements.
 	Changed
 	// Unrepeatable may start over, but a later replay might not do the same.
 	Unrepeatable

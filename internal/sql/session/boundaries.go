@@ -222,7 +222,7 @@ func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, wo
 
 // attemptAlone runs a procedure's statement once, and commits it. The reply to the CALL waits for that to be durable.
 func (b *boundaries) attemptAlone(ctx context.Context, st *parse.Statement, work func() error, rehearsed *rehearsal) error {
-	err := b.tx.rehearse(rehearsed, work())
+	err := b.tx.rehearse(rehearsed, b.tx.checkCurrent(work()))
 	if fatal := b.run.fatal; fatal != nil {
 		return fatal
 	}

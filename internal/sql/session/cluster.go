@@ -129,7 +129,7 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	if elsewhere, moved := err.(*base.Elsewhere); moved {
 		reply.Elsewhere, reply.State.Flags = elsewhere, reply.State.Flags.With(forward.JustLeft, elsewhere.JustLeft)
 	} else if err != nil {
-		reply.Err, reply.State.Flags = sqlerr.Translate(err), reply.State.Flags.With(forward.MustWrite, err == errMustWrite)
+		reply.Err, reply.State.Flags = sqlerr.Translate(err), reply.State.Flags.With(forward.MustWrite, err == errMustWrite).With(forward.OpensNothing, s.callOpensNothing)
 	} else if result != nil {
 		reply.Result, reply.Earlier = result.Wire, result.EarlierWire
 	}

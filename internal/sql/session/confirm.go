@@ -33,7 +33,7 @@ func (tx *txnManager) provisional() hotrows.Reads {
 // never commit, and otherwise a conflict. A client retries after a conflict, but takes a duplicate
 // key or a failed CHECK for a fact.
 func (tx *txnManager) validateError(ctx context.Context, err error) error {
-	if tx.main == nil || !tx.main.Follows() || isTransient(err) {
+	if tx.main == nil || !tx.main.Follows() || tx.saysNothing(err) {
 		return err
 	}
 	if unsettled := tx.main.SettleReads(ctx); unsettled != nil {

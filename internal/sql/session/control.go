@@ -2,6 +2,7 @@ package session
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -10,7 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// control runs a statement that acts on the session, and so needs no plan.
+// control runs a statement that acts on the session, and so needs no plan. It is never replayed.
 func (s *Session) control(ctx *sql.Context, st *parse.Statement) error {
 	switch ast := st.AST.(type) {
 	case *parse.Begin:
@@ -36,6 +37,7 @@ func (s *Session) control(ctx *sql.Context, st *parse.Statement) error {
 		}
 		return s.admin.kill(ctx, uint32(id), ast.Connection)
 	case *sqlparser.Prepare:
+		s.tx.forgetLogIf(strings.HasPrefix(ast.Expr, "@"))
 		return s.prepared.prepare(ctx, ast)
 	case *sqlparser.Deallocate:
 		return s.prepared.deallocate(ast)

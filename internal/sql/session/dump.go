@@ -66,7 +66,7 @@ func (s *Session) runForDump(ctx context.Context, req *request, stream func(*Res
 		}
 	}
 	for {
-		result, err := s.runUnlessLost(ctx, req, send)
+		result, err := s.runBehindOpener(ctx, req, send)
 		if !isPassingFault(err) || s.released {
 			return result, err
 		} else if !repeatable {

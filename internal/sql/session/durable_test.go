@@ -406,7 +406,7 @@ func TestManyCountersAreSavedBeforeACleanClose(t *testing.T) {
 	})
 }
 
-func TestReadCommittedExcusesForASecondACommitThatOverlappedAReply(t *testing.T) {
+func TestReadCommittedMissesNoCommitThatOverlappedAReply(t *testing.T) {
 	withSlowLog(t, func(l *slowLog) {
 		const sum = "select sum(n) from t"
 		reader, one, other := l.connect("use d", "set transaction_isolation = 'READ-COMMITTED'", "begin"), l.connect("use d"), l.connect("use d")
@@ -415,12 +415,8 @@ func TestReadCommittedExcusesForASecondACommitThatOverlappedAReply(t *testing.T)
 		overlapping := l.start(other, "update t set n = 1 where id = 2")
 		<-shown
 		<-overlapping
-		if was, is := <-first, replyTo(reader, sum); was != "[[1]]" || is != was {
+		if was, is := <-first, replyTo(reader, sum); was != "[[1]]" || is != "error 1213" {
 			l.Errorf("got %s, and then %s", was, is)
-		}
-		time.Sleep(time.Second)
-		if got := replyTo(reader, sum); got != "error 1213" {
-			l.Errorf("a second later, got %s", got)
 		}
 	})
 }

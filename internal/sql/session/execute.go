@@ -133,24 +133,23 @@ func (s *Session) prepareReply(req *request, out *output.Buffer, outcome error) 
 		}
 		return tx.tryCommit() // which confirms the main database
 	}
-	if outcome != nil && isTransient(outcome) && !s.leftTraces(req) {
+	if outcome != nil && s.saysNothing(outcome) && !s.leftTraces(req) {
 		return outcome // it says nothing about the data
 	}
-	if outcome != nil && tx.showedProvisional && !isTransient(outcome) {
+	if outcome != nil && tx.showedProvisional && !s.saysNothing(outcome) {
 		s.run.Add(rerun.Touched) // it may rest on a variable that holds a provisional read
 	}
 	if unconfirmed := tx.confirm(ctx, outcome != nil); unconfirmed != nil {
 		return tx.unanswerable(unconfirmed)
 	}
-	if tx.mode.Open() && tx.wantsCurrent() {
-		tx.main.NoteAnswered()
-	}
 	return outcome
 }
 
 // leftTraces reports whether a statement that has failed has left anything in the session that may come of what it read.
-func (s *Session) leftTraces(req *request) bool {
-	return s.run.Has(rerun.Changed) || s.WarningCount() > 0 || s.GetLastQueryInfo().LastInsertId.Load() != req.previous.insertID
+func (c *core) leftTraces(req *request) bool {
+	info := c.state.GetLastQueryInfo()
+	return c.run.Has(rerun.Changed) || c.state.WarningCount() > 0 ||
+		info.LastInsertId.Load() != req.previous.insertID || info.FoundRows.Load() != req.previous.foundRows
 }
 
 // runAgain runs a statement from the replay log.
@@ -160,7 +159,10 @@ func (s *Session) runAgain(ctx context.Context, req *request, out *output.Buffer
 	return s.step(ctx, out)
 }
 
-// isTransient reports whether err comes from a passing condition, such as a timeout, and says nothing about the data.
+// saysNothing reports whether the running statement's error tells nothing of the data. A SIGNAL may, whatever number it has chosen.
+func (c *core) saysNothing(err error) bool { return isTransient(err) && !c.run.signalled.Chose(err) }
+
+// isTransient reports whether err has the number of a passing condition, such as a timeout.
 func isTransient(err error) bool {
 	switch sqlerr.Translate(err).Num {
 	case sqlerr.Interrupted.Number, sqlerr.LockTimeout.Number, sqlerr.Locked.Number, sqlerr.Internal.Number,
@@ -220,9 +222,9 @@ func (s *Session) settle(ctx context.Context, start statementStart, err error) e
 	}
 	// A procedure's statement that failed has undone itself, and those before it stay, as in MySQL. But nobody can rely on how far
 	// a procedure got if it was interrupted, or the fault was the node's, and its handlers may have had no chance to roll back.
-	cutShort := ctx.Err() != nil || claimsNoEffect(err) || sqlerr.Internal.Is(err) || s.reads.failure() != nil
+	cutShort := ctx.Err() != nil || (claimsNoEffect(err) || sqlerr.Internal.Is(err)) && !s.run.signalled.Chose(err) || s.reads.failure() != nil
 	if s.run.statement.Is(parse.Calls) && !cutShort {
-		s.run.AddIf(s.tx.wrote() || len(s.tx.savepoints) > 0, rerun.Changed)
+		s.run.Add(rerun.Changed)
 	} else {
 		s.tx.undoStatement(start)
 	}

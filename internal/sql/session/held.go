@@ -63,7 +63,7 @@ func (s *Session) runHolding(ctx context.Context, req *request, stream func(*Res
 		if err := s.ConfirmHeld(); err != nil {
 			return nil, err
 		}
-		return s.runUnlessLost(ctx, req, stream)
+		return s.runBehindOpener(ctx, req, stream)
 	}
 	if !h.any {
 		h.from = s.tx.save()
@@ -75,7 +75,7 @@ func (s *Session) runHolding(ctx context.Context, req *request, stream func(*Res
 		}
 	}
 	req.held = req.followedByAnother && !ends
-	result, err := s.runUnlessLost(ctx, req, stream)
+	result, err := s.runBehindOpener(ctx, req, stream)
 	if h.any && err != nil && (ends || sqlerr.EndsTransaction(err) || s.tx.main == nil && !s.router.inRemoteTransaction()) {
 		err = s.voidHeld(err, !ends)
 	}

@@ -49,6 +49,8 @@ func (l *lockHost) Prepare(onlyAsks bool) (undo func(), _ error) {
 	return func() { l.run.Effects = before }, l.tx.awaitPending() // the lock's next holder must see what a procedure did under it
 }
 
+func (l *lockHost) SeeLastHolder() error { return l.tx.seeLastHolder() }
+
 func (l *lockHost) Main() (*txn.Txn, *storage.Database) {
 	if l.tx.main == nil {
 		return nil, nil

@@ -49,7 +49,7 @@ type routineHost struct {
 }
 
 // call runs a stored procedure. Outside a transaction, each of its statements commits by itself.
-func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out *output.Buffer) error {
+func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out *output.Buffer) (err error) {
 	if req.Describe {
 		out.Begin(nil, nil)
 		_, _, _, err := h.findProcedure(ctx, ast)
@@ -62,7 +62,10 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		args      []procedure.Variable
 		collation sql.CollationID
 	)
-	err := h.transact(ctx, parse.Evaluating(ast), func() (err error) {
+	if h.run.depth == 0 {
+		defer func() { h.callOpensNothing = err != nil && spec != nil && !parse.MayLeaveOpen(spec.Body) }()
+	}
+	err = h.transact(ctx, parse.Evaluating(ast), func() (err error) {
 		h.run.phase = planning
 		if d, spec, stored, err = h.findProcedure(ctx, ast); err == nil && runsAsDefiner(stored, spec) {
 			err = h.access.CheckDefinerExists(plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}, d.Name())

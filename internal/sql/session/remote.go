@@ -101,7 +101,7 @@ func (r *router) takeReply(req *request, reply *forward.Reply) (*Result, error) 
 	s := r.local
 	r.remote.takeFlags(reply.State.Flags, s)
 	r.remote.stale, r.remote.rowCount = false, reply.State.RowCount
-	req.answered, req.Progress = true, reply.Progress
+	req.answered, req.Progress, s.callOpensNothing = true, reply.Progress, reply.State.Flags.Has(forward.OpensNothing)
 	for _, warning := range slices.Backward(reply.Warnings) {
 		s.Warn(warning)
 	}

@@ -33,15 +33,17 @@ var (
 // record adds a statement that has run, and is about to be answered, to the replay log.
 func (r *retrier) record(req *request, out *output.Buffer, err error) {
 	log, budget := &r.tx.log, r.engine.replayBudget
-	transient := err != nil && isTransient(err)
 	switch {
 	case log.lost:
 		return
-	case r.run.Has(rerun.Irreversible | rerun.Unrepeatable | rerun.Crossed), err != nil && r.run.Has(rerun.Streamed), transient && r.run.Has(rerun.Changed):
+	case r.run.Has(rerun.Irreversible | rerun.Unrepeatable | rerun.Crossed), err != nil && r.run.Has(rerun.Streamed):
 		log.forget(budget)
 		return
-	case transient, !r.run.Has(rerun.Touched) && (len(log.variables) == 0 || req.Statement.KeepsWarnings()):
-		return // its reply did not depend on the database, and it changed nothing
+	case r.isHarmless(req, err):
+		return
+	case err != nil && isTransient(err): // a replay would not stop where it did
+		log.forget(budget)
+		return
 	}
 	log.bytes += req.bytes()
 	if more := log.bytes - freeReplayBytes - log.reserved; more > 0 {
@@ -57,6 +59,21 @@ func (r *retrier) record(req *request, out *output.Buffer, err error) {
 	}
 	log.requests = append(log.requests, req)
 	log.locked = log.locked || r.tx.main != nil && r.tx.main.AskedForLocks()
+}
+
+// isHarmless reports whether a statement can be left out of the log. That takes a proof that no replay could change
+// its reply or its effects. That it uses no table is not one: on newer data an earlier statement may set a variable that it reads.
+func (r *retrier) isHarmless(req *request, err error) bool {
+	switch log := &r.tx.log; {
+	case err != nil && isTransient(err): // it has been undone, and has told nothing
+		return r.saysNothing(err) && !r.leftTraces(req)
+	case r.run.Has(rerun.Touched | rerun.Changed):
+		return false
+	case req.Statement.KeepsWarnings(): // those are in the digest of the statement that gave them
+		return true
+	default: // nothing that is replayed comes before it
+		return len(log.requests) == 0
+	}
 }
 
 // digestOf covers the reply, and what later statements could reveal of this one

@@ -83,6 +83,13 @@ func (log *replayLog) forget(budget *semaphore.Weighted) {
 	*log = replayLog{lost: true}
 }
 
+// forgetLogIf is for a statement that is never replayed. It takes whether that uses a variable, which a replay could set.
+func (tx *txnManager) forgetLogIf(usesVariable bool) {
+	if usesVariable && len(tx.log.requests) > 0 {
+		tx.log.forget(tx.engine.replayBudget)
+	}
+}
+
 // Draw implements storage.Session.
 func (s *Session) Draw(counter uint64, next func() (uint64, error)) (uint64, error) {
 	req, i := s.run.request, s.run.draws

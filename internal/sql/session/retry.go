@@ -162,7 +162,7 @@ func (r *retrier) restart(ctx context.Context, from *retryPoint, conflict error)
 		return r.replay(ctx)
 	}
 	if errors.Is(sqlerr.Cause(conflict), errSchemaMoved) {
-		tx.logSchemaReads()
+		tx.schemas = nil
 	}
 	tx.log.restarts++
 	r.engine.counts.restarts.Add(1)

@@ -72,7 +72,7 @@ func (tx *txnManager) bare() bareTransaction {
 
 // resume follows abort. A replay would not set the savepoints again, so any of them disables replay.
 func (tx *txnManager) resume(b bareTransaction) {
-	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, showedProvisional: b.showedProvisional, moment: b.moment}, b.next
+	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, schemasUnlogged: len(b.schemas) > 0, showedProvisional: b.showedProvisional, moment: b.moment}, b.next
 	for _, p := range b.savepoints {
 		tx.savepoints, tx.log.lost = append(tx.savepoints, &savepoint{name: p.name}), true
 	}

@@ -3,7 +3,6 @@ package session
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -19,16 +18,10 @@ import (
 // schema. If the database becomes the main one, its stamp is read again, which puts it in the read set.
 //
 // The stamp covers the whole schema, so most changes to it leave the transaction's answers as they were. The
-// session therefore also keeps the statements that gave them, if it can, and replays those if the stamp differs.
+// statements that gave them are therefore replayed if the stamp differs, provided that they are all in the log.
 
-// errSchemaMoved has the statements in transaction.schemaReads replayed.
+// errSchemaMoved has a replay check the statements that read a schema, in place of their stamps.
 var errSchemaMoved = fmt.Errorf("%w: the schema has changed", txn.ErrConflict)
-
-// schemaReads is all the statements that a transaction's stamps stand for, or none if some cannot be run again here.
-type schemaReads struct {
-	requests []*request
-	bytes    int64
-}
 
 // noteSchemas records the schemas that the running statement has shown, with its rows or with its error.
 func (tx *txnManager) noteSchemas(failure error) error {
@@ -53,12 +46,6 @@ func (tx *txnManager) noteSchemas(failure error) error {
 			schemas[name] = stamp
 		} else if stamp != first && system.SameName(name, tx.state.GetCurrentDatabase()) {
 			return tx.schemaChanged(d)
-		}
-	}
-	if kept := &tx.schemaReads; len(kept.requests) > 0 || len(tx.schemas) == 0 {
-		kept.requests, kept.bytes = append(kept.requests, run.request), kept.bytes+run.request.bytes()
-		if kept.bytes > freeReplayBytes {
-			*kept = schemaReads{}
 		}
 	}
 	tx.schemas = schemas
@@ -99,28 +86,23 @@ func (tx *txnManager) checkSchema() error {
 }
 
 func (tx *txnManager) schemaChanged(d *storage.Database) error {
-	if len(tx.schemaReads.requests) > 0 {
+	if !tx.schemasUnlogged {
 		return errSchemaMoved
 	}
 	return sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (the schema of '%s')", d.Name())
 }
 
-// logSchemaReads has the coming replay check the statements that read a schema, in place of their stamps.
-func (tx *txnManager) logSchemaReads() {
-	earlier := slices.DeleteFunc(tx.schemaReads.requests, func(req *request) bool { return slices.Contains(tx.log.requests, req) })
-	tx.log.requests = append(earlier, tx.log.requests...)
-	tx.schemas, tx.schemaReads = nil, schemaReads{}
-}
-
-// abortUnbegun follows a statement that has left no transaction begun. If autocommit is off, the
-// schemas that it has read still belong to the transaction that a later statement begins.
+// abortUnbegun follows a statement that has left no transaction begun. If autocommit is off, the schemas that it has
+// read still belong to the transaction that a later statement begins, and so does the log from then on.
 func (tx *txnManager) abortUnbegun() {
-	schemas, reads := tx.schemas, tx.schemaReads
-	if tx.log.lost || len(tx.log.variables) > 0 { // a replay could not put the session back as it was
-		reads = schemaReads{}
+	if tx.vars.Autocommit || len(tx.schemas) == 0 {
+		tx.abort()
+		return
+	}
+	kept := transaction{schemas: tx.schemas, schemasUnlogged: tx.schemasUnlogged, log: tx.log}
+	if tx.log.lost || tx.log.reserved > 0 { // the stamps suffice, and the transaction itself can still be replayed
+		kept.log, kept.schemasUnlogged = replayLog{}, true
 	}
 	tx.abort()
-	if !tx.vars.Autocommit {
-		tx.schemas, tx.schemaReads = schemas, reads
-	}
+	tx.transaction = kept
 }

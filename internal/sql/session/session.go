@@ -97,6 +97,7 @@ type Session struct {
 	pin      feed.Pin
 	router   router
 	loss     loss // what ended the transaction, if its mode is a failed one
+	opener   failedOpener
 	underway workUnderway
 	held     heldReplies
 
@@ -121,6 +122,9 @@ type core struct {
 	warnings  output.Warnings
 	released  bool              // see Session.Released
 	dumpTool  describe.DumpTool // see dump.go
+
+	// callOpensNothing says that the last statement was a CALL that failed, and would have left no transaction open anyway.
+	callOpensNothing bool
 }
 
 var _ storage.Session = (*Session)(nil)
@@ -253,7 +257,7 @@ func (s *Session) Use(name string) error {
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
 	req.time = s.engine.now()
 	s.held.begin(req)
-	s.ranAsWrite = false
+	s.ranAsWrite, s.callOpensNothing = false, false
 	ctx := s.process.BeginStatement(s.prepared.named(req.Statement), s.GetCurrentDatabase())
 	defer func() { s.process.EndStatement(s.GetCurrentDatabase()) }()
 	if s.conn.Overtaken != nil && s.conn.Overtaken() {
@@ -296,7 +300,7 @@ func (s *Session) runGuarded(ctx context.Context, req *request, stream func(*Res
 			return nil, err
 		}
 	}
-	run := (*Session).runUnlessLost
+	run := (*Session).runBehindOpener
 	if s.dumping() && !s.process.Forwarded {
 		run = (*Session).runForDump
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
-	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
@@ -185,8 +184,10 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 	if main.uses.Has(c) {
 		return nil
 	}
+	var awaited tablelock.Awaited
 	if held != nil || !d.TableLocks.TryUse(&main.uses, c, l.process.Label) {
-		if err := d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, held, l.waiter(d)); err != nil {
+		var err error
+		if awaited, err = d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, held, l.waiter(d)); err != nil {
 			return lockError(err, c.Table)
 		}
 	}
@@ -196,16 +197,22 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 		return nil
 	}
 	main.tableReleases = releases
-	if len(l.tx.log.requests) > 0 || l.tx.log.lost || l.run.Has(rerun.Streamed|rerun.Irreversible) {
-		main.Refresh() // unless what it has read has changed: then it keeps its snapshot, as in MySQL
-		return nil
+	switch {
+	case main.begunBy == l.run.request && l.tx.replayable():
+		return errUnlocked
+	case awaited.BeganBefore(main.Seq()), main.begunBy == l.run.request && main.uses.Len() == 1:
+		return l.tx.seeLastHolder()
+	case len(awaited) > 0:
+		main.CatchUp() // unless what it has read has changed: then it keeps a snapshot from before the lock, as in MySQL
+	default:
+		main.Refresh()
 	}
-	return errUnlocked
+	return nil
 }
 
 func (l *lockHost) waiter(d *storage.Database) tablelock.Waiter {
 	return tablelock.Waiter{
-		Session: l.process.Label, Timeout: l.vars.SchemaLockTimeout, Database: d.Manager().DB(),
+		Session: l.process.Label, Timeout: l.vars.SchemaLockTimeout, Database: d.Manager().DB(), Visible: d.Manager().Source().Visible,
 		WaitsForItself: func() bool {
 			return l.engine.locks.Table.WaitsFor(l.process.Label, l.process.Label, d.Manager(), &d.TableLocks)
 		},

@@ -39,8 +39,9 @@ type transaction struct {
 
 	// schemas has the stamp of each schema that was read before there was a main transaction, by the
 	// database's folded name. It is never changed in place. See schemareads.go.
-	schemas     map[string]uint64
-	schemaReads schemaReads
+	schemas map[string]uint64
+	// schemasUnlogged says that the log lacks some of the statements that read them, as they ran on another node.
+	schemasUnlogged bool
 
 	log replayLog
 }
@@ -56,6 +57,7 @@ type dbTxn struct {
 	schemaChecked bool // against transaction.schemas, in this attempt
 
 	uses          tablelock.Uses
+	begunBy       *request
 	tableReleases uint64 // how many LOCK TABLES had ended before its snapshot was taken
 	keepsSnapshot bool   // the client asked for it, WITH CONSISTENT SNAPSHOT
 }

@@ -86,6 +86,7 @@ func (s *Session) forgetFileCharset() error {
 	if s.vars.FileCharset == "" {
 		return nil
 	}
+	s.tx.forgetLogIf(true)
 	charset, collation := variable.System("character_set_database"), variable.System("collation_database")
 	return cmp.Or(s.assign(charset, variable.Stock(charset)), s.assign(collation, variable.Stock(collation)))
 }

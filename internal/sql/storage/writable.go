@@ -116,9 +116,12 @@ func (w *tableWriter) join() (err error) {
 
 func (w *tableWriter) Stalls() int64 { return w.tx.Stalls() }
 
-func (w *tableWriter) Savepoint() func() {
+func (w *tableWriter) Savepoint() func() bool {
 	now := w.tx.Savepoint()
-	return func() { w.tx.RollbackTo(now) }
+	return func() bool {
+		defer w.tx.RollbackTo(now)
+		return w.tx.WroteSince(now)
+	}
 }
 
 func (w *tableWriter) Fetch(key []byte, virtual bool, unused txn.Parts) (plan.StoredRow, error) {

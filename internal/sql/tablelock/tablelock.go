@@ -59,6 +59,8 @@ type Waiter struct {
 	// WaitsForItself follows the session's waits, through Blockers and through locks of other kinds.
 	WaitsForItself func() bool
 	Database       lock.Database // nil means one that never stops
+	// Visible returns the database's last visible commit.
+	Visible func() base.Seq
 }
 
 // Manager has the table locks of one database. The zero Manager is ready for use.
@@ -80,8 +82,15 @@ type Lock struct {
 	manager *Manager
 	session lock.Label
 	claims  []Claim
-	granted bool // guarded by the manager's mutex
+	granted bool     // guarded by the manager's mutex
+	since   base.Seq // likewise; its holder's commits come after this
 }
+
+// Awaited has, for each lock that a use has waited for, the commit after which it was granted.
+type Awaited []base.Seq
+
+// BeganBefore reports whether the state at a commit may have some of those holders' work.
+func (a Awaited) BeganBefore(seq base.Seq) bool { return len(a) > 0 && slices.Min(a) < seq }
 
 func (l *Lock) conflictsWith(c Claim) bool { return slices.ContainsFunc(l.claims, c.conflictsWith) }
 
@@ -92,7 +101,7 @@ func (m *Manager) Lock(ctx context.Context, claims []Claim, w Waiter) (*Lock, er
 	m.locks = append(m.locks, l)
 	m.anyLocks.Store(true)
 	err := m.awaitLocked(ctx, w, func() []lock.Label { return m.blockersOfLockLocked(l) })
-	l.granted = err == nil
+	l.granted, l.since = err == nil, w.Visible()
 	m.mu.Unlock()
 	if err != nil {
 		l.Release()
@@ -155,6 +164,9 @@ type Uses struct {
 // Has reports whether the transaction has made a use already.
 func (u *Uses) Has(c Claim) bool { return slices.Contains(u.claims, c) }
 
+// Len returns how many uses the transaction has made.
+func (u *Uses) Len() int { return len(u.claims) }
+
 // TryUse is Use if the database has no locks at all, and otherwise returns false.
 func (m *Manager) TryUse(u *Uses, c Claim, session lock.Label) bool {
 	if u.claims == nil {
@@ -171,12 +183,12 @@ func (m *Manager) TryUse(u *Uses, c Claim, session lock.Label) bool {
 }
 
 // Use waits until no lock but own, which may be nil, is in the way of a new use, and adds that to a transaction's.
-func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter) error {
+func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter) (awaited Awaited, _ error) {
 	if m.TryUse(u, c, w.Session) {
-		return nil
+		return nil, nil
 	}
 	if own != nil && c.Mode == Write && own.conflictsWith(c) && !slices.Contains(own.claims, c) {
-		return ErrLockedForRead
+		return nil, ErrLockedForRead
 	}
 	// A new transaction queues behind a lock that is waiting, or that would starve. One that has used a table, or
 	// whose session has a lock, goes ahead of it, since it may be what that lock is waiting for.
@@ -184,23 +196,30 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter
 	inTheWay := func(l *Lock) bool { return l != own && (l.granted || isNew) && l.conflictsWith(c) }
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if slices.ContainsFunc(m.locks, inTheWay) {
-		err := m.awaitLocked(ctx, w, func() (blockers []lock.Label) {
-			for _, l := range m.locks {
-				if inTheWay(l) {
-					blockers = append(blockers, l.session)
-				}
+	var met []*Lock
+	err := m.awaitLocked(ctx, w, func() (blockers []lock.Label) {
+		for _, l := range m.locks {
+			if !inTheWay(l) {
+				continue
+			} else if !slices.Contains(met, l) {
+				met = append(met, l)
 			}
-			return blockers
-		})
-		if err != nil {
-			return err
+			blockers = append(blockers, l.session)
+		}
+		return blockers
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range met {
+		if l.granted {
+			awaited = append(awaited, l.since)
 		}
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.claims = append(u.claims, c)
-	return nil
+	return awaited, nil
 }
 
 // Finish forgets a transaction's uses.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
 
@@ -15,7 +16,7 @@ func TestAUseNeverOverlapsALockThatRacesWithIt(t *testing.T) {
 	var over atomic.Bool
 	claim := Claim{"t", Write}
 	waiter := func(n int) Waiter {
-		return Waiter{Session: lock.Label(n), WaitsForItself: func() bool { return false }}
+		return Waiter{Session: lock.Label(n), WaitsForItself: func() bool { return false }, Visible: func() base.Seq { return 0 }}
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -23,7 +24,7 @@ func TestAUseNeverOverlapsALockThatRacesWithIt(t *testing.T) {
 	for session := range 4 {
 		group.Go(func() {
 			for u := new(Uses); !over.Load(); m.Finish(u) {
-				if err := m.Use(t.Context(), u, claim, nil, waiter(session)); err != nil {
+				if _, err := m.Use(t.Context(), u, claim, nil, waiter(session)); err != nil {
 					t.Error(err)
 				}
 				users.Add(1)

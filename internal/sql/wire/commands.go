@@ -115,9 +115,13 @@ func (c *client) queryFirst(text string) (rest string, _ error) {
 	}
 	st, args, rest, err := s.Parse(text, c.can(mysql.CapabilityClientMultiStatements))
 	if err != nil {
+		s.NoteFailure(nil, text, err)
 		return "", err
 	}
-	return rest, c.execute(st, args, form{more: rest != ""})
+	if err = c.execute(st, args, form{more: rest != ""}); err != nil {
+		s.NoteFailure(st, rest, err)
+	}
+	return rest, err
 }
 
 func (c *client) initDB(name []byte) error {

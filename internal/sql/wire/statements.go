@@ -137,6 +137,7 @@ func (c *client) executePrepared(arguments []byte) error {
 	defer s.FinishStatement()
 	args, err := st.arguments(message, c.rewind(st), s.Encoding())
 	if err != nil {
+		s.NoteFailure(nil, st.Text, err)
 		return err
 	}
 	as := form{binary: true}
@@ -144,6 +145,7 @@ func (c *client) executePrepared(arguments []byte) error {
 		as.cursor = st.id
 	}
 	if err = c.execute(st.Statement, args, as); err != nil {
+		s.NoteFailure(st.Statement, "", err)
 		c.closeCursor(st.id)
 	}
 	return err

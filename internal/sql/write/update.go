@@ -209,20 +209,36 @@ func (e *edit) differ(a, b sql.Row) (bool, error) {
 	return false, nil
 }
 
-var errLimitReached = errors.New("write: LIMIT wants no more rows")
+var (
+	errLimitReached   = errors.New("write: LIMIT wants no more rows")
+	errWroteMeanwhile = sqlerr.Unsupported.New("A DELETE with a LIMIT, a subquery and a function that writes cannot go on once its cascades have deleted rows that it had chosen")
+)
 
 // deleteUpToLimit reads no more rows than it has to. It applies the queue as soon as that has enough, and reads on if
 // cascades took some of them. The changes so far are set aside while it reads, since the input may begin new scans.
+// What a function writes meanwhile cannot be added to them. So with one scan, they stay in its sight, as without a LIMIT.
 func (r *run) deleteUpToLimit() error {
 	if r.left == 0 {
 		return nil
 	}
-	rows := r.edits[0].rows
-	hideChanges, showChanges := rows.Savepoint(), func() {}
+	rows, limit := r.edits[0].rows, r.left
+	hideChanges := rows.Savepoint()
+	var hidden func() bool
+	showChanges := func() error {
+		if hidden == nil {
+			return nil
+		} else if hideChanges() {
+			return errWroteMeanwhile
+		}
+		hidden()
+		hidden = nil
+		return nil
+	}
 	err := r.input(r.env, func() error {
-		showChanges()
-		showChanges = func() {}
-		err := r.prepareFound()
+		err := showChanges()
+		if err == nil {
+			err = r.prepareFound()
+		}
 		if err == nil && int64(len(r.waiting)) >= r.left {
 			err = r.drain()
 		}
@@ -230,16 +246,16 @@ func (r *run) deleteUpToLimit() error {
 			return err
 		} else if r.left == 0 {
 			return errLimitReached
+		} else if r.left < limit && (r.readsFirst || !r.callsRoutines) {
+			hidden = rows.Savepoint()
+			hideChanges()
 		}
-		showChanges = rows.Savepoint()
-		hideChanges()
 		return nil
 	})
-	showChanges()
 	if errors.Is(err, errLimitReached) {
 		return nil
 	}
-	return err
+	return cmp.Or(err, showChanges())
 }
 
 func (e *edit) applyDelete(p *pending) error {

@@ -1,0 +1,63 @@
+package session
+
+import (
+	"fmt"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/txnmode"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// Every transaction is serializable, so once something that it has read has changed, it goes on reading the state before that.
+// A client that asked for READ COMMITTED may be polling for just that change, and one that has waited for a lock relies on
+// reading what the last holder wrote. Neither must be given the old value, so that is a conflict.
+//
+// Auxiliary transactions count too: finding a routine takes the snapshot from which its body will read rows.
+
+var errMissedCommit = fmt.Errorf("%w: it asked for READ COMMITTED or waited for a lock, but is serializable, so it cannot show a newer commit "+
+	"once one of its earlier answers has changed; end the transaction between polls, and take a lock before reading", txn.ErrConflict)
+
+// all yields the transaction on each database.
+func (tx *transaction) all(yield func(*dbTxn) bool) {
+	if tx.main != nil && !yield(tx.main) {
+		return
+	}
+	for _, aux := range tx.auxiliary {
+		if !yield(aux) {
+			return
+		}
+	}
+}
+
+// expectCurrent comes before each statement, and each of a procedure's. checkCurrent follows it.
+func (tx *txnManager) expectCurrent() {
+	if !tx.asksReadCommitted() || tx.run.replaying || tx.mode == txnmode.ReadLocks {
+		return
+	}
+	for t := range tx.all {
+		if !t.keepsSnapshot {
+			t.ExpectCurrent()
+		}
+	}
+}
+
+// seeLastHolder follows the grant of a named lock, and a wait for LOCK TABLES. Package txn does the same for a row's lock.
+// From then on the transaction reads all that has been committed so far, or checkCurrent fails it.
+func (tx *txnManager) seeLastHolder() error {
+	for t := range tx.all {
+		if err := t.ExpectCurrentFromNow(); err != nil {
+			return tx.run.fail(errMissedCommit)
+		}
+	}
+	return nil
+}
+
+// checkCurrent returns a statement's outcome, or a conflict if a commit that it should have seen might have given another.
+func (tx *txnManager) checkCurrent(outcome error) error {
+	for t := range tx.all {
+		if t.MissedCommit() && (outcome == nil || !sqlerr.EndsTransaction(outcome) && !tx.saysNothing(outcome)) {
+			return tx.run.fail(errMissedCommit)
+		}
+	}
+	return outcome
+}

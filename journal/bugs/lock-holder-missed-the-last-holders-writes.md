@@ -1,0 +1,14 @@
+# After a wait for a lock, a statement read a state from before the wait
+
+An independent tester found that a function which waits in `GET_LOCK` and returns `MAX(no) + 1` gave two clients the same number. A read-only transaction that had waited for `LOCK TABLES` saw half of a transfer.
+
+Both waits ended with `Txn.Refresh`. That passes over read-only transactions, which have no read set, and over the auxiliary transaction in which a routine was found. It is also silent when the snapshot cannot move.
+
+Both now end in `txnManager.seeLastHolder`, for all of the session's transactions. A read-only one keeps a record of up to 64 spans that it has read, and moves on if none has changed.
+If a snapshot cannot move, a later read that misses a commit from before the grant gets 1213, by the check that `READ COMMITTED` has. That check had overlooked auxiliary transactions too.
+One case stays as in MySQL: a reader whose snapshot is from before a `LOCK TABLES`, and cannot move, keeps it, and sees none of the holder's work.
+
+A wrong guess: to run the statement again, as `LOCK TABLES` does for a first read, cannot work once a named lock has been taken.
+
+The record costs an allocation for each read, up to that bound, in read-only transactions of several statements and in queries that call stored functions. Other queries only set a flag.
+Test: `sql/wire/testdata/lastholder.txt`.
