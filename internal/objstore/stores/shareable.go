@@ -3,37 +3,46 @@ package stores
 import (
 	"errors"
 	"fmt"
-	"net/url"
+	"maps"
 	"path"
-	"slices"
 	"strings"
+
+	"github.com/varvedb/varve/internal/objstore/remote"
 )
+
+// split reads a URL as Open does. A directory has no settings, and is taken as it is written.
+func split(rawURL string) (remote.URL, error) {
+	if dir, ok := strings.CutPrefix(rawURL, "file://"); ok {
+		return remote.URL{Scheme: "file", Prefix: strings.TrimSuffix(dir, "/") + "/"}, nil
+	}
+	return remote.SplitURL(rawURL)
+}
 
 // CheckShareable returns an error unless a URL is fit to be stored, logged, and opened by any node.
 // The error never repeats the URL, which may hold a secret.
 func CheckShareable(rawURL string) error {
-	if dir, ok := strings.CutPrefix(rawURL, "file://"); ok {
-		if !path.IsAbs(dir) || path.Clean(dir) != strings.TrimSuffix(dir, "/") {
-			return errors.New("store URL: want the absolute and shortest path of a directory")
-		}
-		return nil
-	}
-	u, err := url.Parse(rawURL)
-	if err != nil || slices.Contains(strings.Split(u.Path, "/"), "..") {
+	switch u, err := split(rawURL); {
+	case err != nil:
+		return err
+	case u.Scheme == "file" && (!path.IsAbs(u.Prefix) || path.Clean(u.Prefix)+"/" != u.Prefix):
+		return errors.New("store URL: want the absolute and shortest path of a directory")
+	case strings.Contains("/"+strings.ReplaceAll(u.Prefix, `\`, "/"), "/../"): // some stores take a backslash for a slash
 		return errors.New("store URL: it is malformed")
-	}
-	if endpoint := u.Query().Get("endpoint"); u.User != nil || strings.ContainsAny(endpoint, "@?") {
-		return errors.New("store URL: it must hold no credentials; a node uses its own")
+	case strings.ContainsAny(u.Settings["endpoint"], "@?"):
+		return remote.ErrCredentials
 	}
 	return nil
 }
 
 // CheckWithin returns an error unless a shareable URL is one of some others, or is below one and has the same settings.
 func CheckWithin(rawURL string, allowed []string) error {
-	place, settings, _ := strings.Cut(rawURL, "?")
+	u, err := split(rawURL)
+	if err != nil {
+		return err
+	}
 	for _, other := range allowed {
-		top, same, _ := strings.Cut(other, "?")
-		if settings == same && strings.HasPrefix(place+"/", strings.TrimSuffix(top, "/")+"/") {
+		top, err := split(other)
+		if err == nil && u.Scheme == top.Scheme && u.Bucket == top.Bucket && strings.HasPrefix(u.Prefix, top.Prefix) && maps.Equal(u.Settings, top.Settings) {
 			return nil
 		}
 	}
