@@ -17,6 +17,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/spf13/cobra"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/account"
 )
 
@@ -71,9 +72,14 @@ func (o adminOptions) call(ctx context.Context, name string, args ...any) ([]map
 	if err := o.logIn(ctx, pool); err != nil {
 		return nil, err
 	}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() { giveUp(o.awaitSilence(ctx, pool.PingContext)) }()
 	placeholders := strings.TrimSuffix(strings.Repeat("?,", len(args)), ",")
 	rows, err := pool.QueryContext(ctx, "CALL varve."+name+"("+placeholders+")", args...)
-	if errors.Is(err, mysql.ErrInvalidConn) {
+	if err != nil && ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	} else if errors.Is(err, mysql.ErrInvalidConn) {
 		return nil, failure{fmt.Errorf("lost the connection to %s", o.server), exitUnknown, lookFirst}
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", o.server, err)
@@ -96,6 +102,23 @@ func (o adminOptions) call(ctx context.Context, name string, args ...any) ([]map
 		all = append(all, row)
 	}
 	return all, rows.Err()
+}
+
+// awaitSilence returns once the node has left two pings in a row unanswered. A call may rightly take days, so
+// it has no time limit, and a paused node's machine keeps its connections open. A refusal counts as an answer.
+func (o adminOptions) awaitSilence(ctx context.Context, ping func(context.Context) error) error {
+	for unanswered := 0; unanswered < 2; {
+		if err := clock.Sleep(ctx, logInLimit/2); err != nil {
+			return err
+		}
+		limited, cancel := context.WithTimeout(ctx, logInLimit)
+		unanswered++
+		if !errors.Is(ping(limited), context.DeadlineExceeded) {
+			unanswered = 0
+		}
+		cancel()
+	}
+	return failure{fmt.Errorf("%s has stopped answering", o.server), exitUnknown, lookFirst}
 }
 
 // callForJSON calls a procedure whose result is one JSON document.
