@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -398,4 +399,66 @@ func TestWhoMayNameAStoreAndWhichOnes(t *testing.T) {
 	if log, _ := os.ReadFile(s.Log); strings.Contains(string(log), "hunter2") || !strings.Contains(string(log), "/allowed/shop") {
 		t.Errorf("the log has a secret, or lacks the store that was used:\n%s", log)
 	}
+}
+
+func TestARecoveryOpensNoPastToTheGrantsOnItsNewName(t *testing.T) {
+	t.Parallel()
+	s, url := startSite(t), "file://"+t.TempDir()
+	at := s.commit("CREATE USER dev, auditor", "GRANT ALL ON staging.* TO dev", "GRANT SELECT ON *.* TO auditor",
+		"CREATE DATABASE masking", "CREATE TABLE masking"+photoTable, addPhoto("masking", "secret"))
+	masked := s.commit("DELETE FROM masking.photo", addPhoto("masking", "masked"))
+	s.varve(0, "", "backup", "masking", "--to", url)
+	s.varve(0, "", "recover", "masking", "--from", url, "--as", "staging")
+	for _, c := range [][3]string{{"dev", at, "Error 1142"}, {"dev", masked, "masked"}, {"auditor", at, "secret"}} {
+		user, err := sql.Open("mysql", c[0]+"@tcp("+s.MySQL+")/")
+		must(t, err)
+		expectPhotos(t, user, fmt.Sprintf("staging.photo AS OF '%s'", c[1]), c[2])
+		user.Close()
+	}
+}
+
+func TestABackupBeginsAnewWhereOneHasBeenMovedAway(t *testing.T) {
+	t.Parallel()
+	s, dir := startSite(t), t.TempDir()
+	s.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable)
+	for i, day := range []string{"monday", "tuesday"} {
+		s.commit(addPhoto("shop", day))
+		s.varve(0, "", "backup", "--all", "--to", "file://"+dir+"/nightly")
+		must(t, os.Rename(dir+"/nightly", dir+"/"+day))
+		s.varve(0, fmt.Sprint(i+1, " rows.*no corruption"), "check", "shop", "--store", "file://"+dir+"/"+day)
+	}
+}
+
+func TestACheckFindsANameLikeAnIDAndAllThatABackupOrARecoveryNeeds(t *testing.T) {
+	t.Parallel()
+	const name = "c9bf9e5716854c89bafbff5af830be8a"
+	dir := t.TempDir()
+	s := startSite(t, "--store", "file://"+dir+"/store")
+	s.commit("CREATE DATABASE "+name, "CREATE TABLE "+name+photoTable)
+	s.varve(0, "", "backup", "--all", "--to", "file://"+dir+"/vault")
+	var id string
+	must(t, s.root.QueryRow("CALL varve.database_id(?)", name).Scan(&id))
+	s.Stop()
+	for _, c := range [][2]string{{"store", id + "/manifest/fffffffffffffffe"}, {"vault", "backup/roster/*"}, {"vault", "backup/0000000000000000*/archive/*"}} {
+		url := "file://" + dir + "/" + c[0]
+		s.varve(0, "no corruption", "check", name, "--store", url)
+		objects, _ := filepath.Glob(filepath.Join(dir, c[0], c[1]))
+		sound := readFile(t, objects[0])
+		must(t, os.WriteFile(objects[0], make([]byte, len(sound)), 0o666))
+		s.varve(1, filepath.Base(objects[0]), "check", name, "--store", url)
+		must(t, os.WriteFile(objects[0], []byte(sound), 0o666))
+	}
+}
+
+func TestACommandGivesUpOnANodeThatIsPausedDuringItsCall(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.commit("CREATE DATABASE shop")
+	vault := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		s.Pause()
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer vault.Close()
+	defer s.Kill()
+	s.follow("has stopped answering", []string{"backup", "shop", "--follow", "--to", "s3://west/?endpoint=" + vault.URL})
 }

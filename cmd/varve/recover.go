@@ -115,8 +115,10 @@ func (r *recoveryRun) await(ctx context.Context, recovered ...map[string]string)
 		group.Go(func() error {
 			for {
 				rows, err := r.admin.insist(ctx, isFailover, "recovery_progress", cmp.Or(d["id"], d["name"]))
-				if len(rows) == 0 || !r.wait {
-					return err
+				if err != nil {
+					return failure{fmt.Errorf("%s: %v", d["name"], classify(err)), classify(err).status, ""}
+				} else if len(rows) == 0 || !r.wait {
+					return nil
 				}
 				progress.Store(d["name"] + " is serving; " + describeCopying(rows))
 				if err := clock.Sleep(ctx, progressEvery/4); err != nil {

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -69,6 +71,22 @@ func (c chain[M, P]) began(ctx context.Context) (base.Timestamp, error) {
 		return 0, err
 	}
 	return first.link().Written, nil
+}
+
+func (c chain[M, P]) readAll(ctx context.Context) error {
+	last, err := c.newest(ctx)
+	if err != nil {
+		return err
+	}
+	var reads errgroup.Group
+	reads.SetLimit(parallelArchives)
+	for number := range last.link().Number {
+		reads.Go(func() error {
+			_, err := c.read(ctx, number)
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 // peek returns nil for a link that does not seem to exist.

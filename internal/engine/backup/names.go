@@ -215,3 +215,8 @@ func (s *Store) HasOnlyEntered(ctx context.Context, name string, id base.Databas
 	first, err := s.manifests(id).peek(ctx, 1)
 	return first == nil && err == nil, err
 }
+
+// ReadNames reads every roster, and every list of a name's holders, to find any that is corrupt.
+func (s *Store) ReadNames(ctx context.Context, name string) error {
+	return cmp.Or(s.rosters().readAll(ctx), s.holders(name).readAll(ctx))
+}

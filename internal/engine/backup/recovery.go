@@ -98,7 +98,7 @@ func (s *Stores) Fallback(recovered base.DatabaseID, o *manifest.Origin) objstor
 		if !ok || id.Epoch > o.Through {
 			return nil, "", nil
 		}
-		store, err := s.At(ctx, o.URL)
+		store, err := s.first(ctx, o.URL)
 		if err != nil {
 			return nil, "", err
 		}

@@ -68,6 +68,7 @@ type copier struct {
 	turn     chan struct{} // held for a round
 	last     uint64        // the last manifest that it has seen; guarded by turn
 	copied   int64         // by the last round; likewise
+	stuck    bool          // the last round met corruption; likewise
 	progress atomic.Pointer[Progress]
 }
 
@@ -99,16 +100,20 @@ func (s *Store) Update(ctx context.Context, source Source, request Request) (res
 		chain := s.manifests(source.ID())
 		last, err := chain.recent(ctx, c.last)
 		for again := err == nil; again; again = err == errOvertaken {
-			r := round{Store: s, Request: request, source: source, chain: chain, last: last}
+			r := round{Store: s, Request: request, source: source, chain: chain, last: last, stuck: c.stuck}
 			if request.Following {
 				r.expectedBytes = max(c.copied, copyBytes)
 			}
 			c.progress.Store(&r.progress)
 			last, err = r.run(ctx)
 			result.CopiedBytes += r.copiedBytes
+			if base.IsCorruption(err) {
+				r.stuck, c.stuck = true, true
+				r.pin(ctx, r.last) // if this fails, the next round does it
+			}
 		}
 		if err == nil {
-			result.Manifest, c.last, c.copied = last, last.Number, result.CopiedBytes
+			result.Manifest, c.last, c.copied, c.stuck = last, last.Number, result.CopiedBytes, false
 		}
 		return err
 	})
@@ -122,6 +127,7 @@ type round struct {
 	source        Source
 	chain         manifests
 	last          *Manifest
+	stuck         bool  // see pin
 	expectedBytes int64 // see transfer.expected
 
 	progress    Progress
@@ -209,8 +215,12 @@ func (r *round) enterNames(ctx context.Context, naming Naming) (err error) {
 	return err
 }
 
+// pin keeps what follows a manifest. Rounds that meet corruption do not renew it, or it would keep the corrupt object for ever.
 func (r *round) pin(ctx context.Context, m *Manifest) error {
 	pin := manifest.BackupPin{For: r.Address, Since: m.Periods.Until(), Expires: r.after(PinLife), Following: r.Following}
+	if r.stuck {
+		pin.Expires = base.TimestampOf(pin.Since.Time().Add(PinLife))
+	}
 	return r.source.PinForBackup(ctx, pin, min(r.AtLeast, PinLife)/20)
 }
 

@@ -44,12 +44,18 @@ func NewStores(open Opener, cache *cache.Cache, c clock.Clock) *Stores {
 
 // Store is one of them. Its clients are its own, so its outages and its clock mean nothing to the node.
 type Store struct {
+	*place
+	// Whole sees all of the store, and Backups what is under Prefix.
+	Whole, Backups *objstore.Client
+}
+
+// place is what all work at one URL shares.
+type place struct {
 	URL string
 	// Address is the same for URLs that differ only in their settings.
 	Address string
-	// Whole sees all of the store, and Backups what is under Prefix.
-	Whole, Backups *objstore.Client
 
+	bucket objstore.Bucket
 	cache  *cache.Cache
 	clock  clock.Clock
 	room   *semaphore.Weighted // of copyBytes
@@ -58,8 +64,24 @@ type Store struct {
 	copiers sync.Map
 }
 
-// At returns the store at a URL.
+// At returns the store at a URL, for one piece of work. A directory may have been moved or emptied since
+// the last, and is then begun anew. If that happens during the work, the work fails.
 func (s *Stores) At(ctx context.Context, url string) (*Store, error) {
+	store, err := s.first(ctx, url)
+	if err != nil {
+		return nil, err
+	} else if directory, ok := store.bucket.(interface{ Reopen() objstore.Bucket }); ok {
+		return newStore(store.place, directory.Reopen()), nil
+	}
+	return store, nil
+}
+
+func newStore(p *place, bucket objstore.Bucket) *Store {
+	return &Store{p, objstore.NewClient(bucket, objstore.Config{}), objstore.NewClient(objstore.Under(bucket, Prefix), objstore.Config{})}
+}
+
+// first returns the store at a URL as it was first opened, which will do for reading.
+func (s *Stores) first(ctx context.Context, url string) (*Store, error) {
 	if known, ok := s.byURL.Load(url); ok {
 		return known.(*Store), nil
 	}
@@ -70,10 +92,8 @@ func (s *Stores) At(ctx context.Context, url string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	known, _ := s.byURL.LoadOrStore(url, &Store{
-		URL: url, Address: objstore.AddressHash(bucket), cache: s.cache, clock: s.clock, room: semaphore.NewWeighted(copyBytes),
-		Whole: objstore.NewClient(bucket, objstore.Config{}), Backups: objstore.NewClient(objstore.Under(bucket, Prefix), objstore.Config{}),
-	})
+	p := &place{URL: url, Address: objstore.AddressHash(bucket), bucket: bucket, cache: s.cache, clock: s.clock, room: semaphore.NewWeighted(copyBytes)}
+	known, _ := s.byURL.LoadOrStore(url, newStore(p, bucket))
 	return known.(*Store), nil
 }
 

@@ -37,7 +37,11 @@ const (
 )
 
 // Progress is how far a copy has got, in bytes. Total is an estimate, and zero if there is none.
-type Progress struct{ Done, Total atomic.Int64 }
+type Progress struct {
+	Done, Total atomic.Int64
+	// Failure, unless it is nil, is what has ended the last try at a recovery's copy.
+	Failure atomic.Pointer[error]
+}
 
 // transfer copies what one state of a database needs, and an earlier one did not, from one store to another.
 type transfer struct {

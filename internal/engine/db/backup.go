@@ -77,7 +77,8 @@ func (d *DB) PinForBackup(ctx context.Context, pin manifest.BackupPin, slack tim
 	near := func(a, b base.Timestamp) bool { return b.Time().Sub(a.Time()) <= slack }
 	if i := slices.IndexFunc(m.Backups, same); i >= 0 {
 		old := m.Backups[i]
-		if old.Following == pin.Following && near(old.Expires, pin.Expires) && near(old.Since, pin.Since) && old.Since >= min(pin.Since, m.Archived.Time) {
+		if old.Following == pin.Following && near(old.Expires, pin.Expires) && near(pin.Expires, old.Expires) &&
+			near(old.Since, pin.Since) && old.Since >= min(pin.Since, m.Archived.Time) {
 			return nil
 		}
 	} else if len(m.Backups) >= manifest.MaxBackups && m.Backups[0].Expires > base.TimestampOf(d.Wall()) {

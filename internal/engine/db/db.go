@@ -103,8 +103,9 @@ type DB struct {
 
 	maintainers atomic.Int64 // see BeginMaintenance
 
-	backedUp sync.Map        // for the pin of each backup, its Since as last given, which a manifest may lag behind
-	fetched  backup.Progress // of a recovery
+	backedUp  sync.Map                       // for the pin of each backup, its Since as last given, which a manifest may lag behind
+	fetched   backup.Progress                // of a recovery
+	inherited atomic.Pointer[base.Timestamp] // see LoadInheritance
 
 	holds       *holdSet
 	corruptions *corruptions

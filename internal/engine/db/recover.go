@@ -98,6 +98,30 @@ func (r Recovery) route(ctx context.Context, stored *replayer, newID func() base
 	return route, err
 }
 
+// LoadInheritance must come before IsInherited. It reads the first manifest, once.
+func (d *DB) LoadInheritance(ctx context.Context) error {
+	if d.inherited.Load() != nil {
+		return nil
+	}
+	switch first, err := manifest.Read(ctx, d.log.Store, d.ID(), 1); {
+	case base.IsCorruption(err):
+		d.inherited.Store(&d.began)
+	case err != nil:
+		return err
+	case first.Origin != nil:
+		d.inherited.Store(&first.Archived.Time)
+	default:
+		d.inherited.Store(new(base.Timestamp))
+	}
+	return nil
+}
+
+// IsInherited reports whether the state at a time may be one that only the source of a recovery ever had as its present.
+func (d *DB) IsInherited(at base.Timestamp) bool {
+	until := d.inherited.Load()
+	return until == nil || at < *until
+}
+
 // Fetching returns how much of its origin a recovered database has copied, or nil if it needs nothing from there.
 func (d *DB) Fetching() *backup.Progress {
 	if d.chain.Current().Origin == nil {
@@ -110,7 +134,16 @@ func (d *DB) Fetching() *backup.Progress {
 func (d *DB) fetchLoop() {
 	if o := d.chain.Current().Origin; o != nil {
 		defer d.BeginMaintenance()()
-		d.retry("copying a recovered database from its backup", func() error { return d.fetch(o) })
+		d.retry("copying a recovered database from its backup", func() error {
+			if failure := d.fetched.Failure.Load(); failure != nil && !base.IsCorruption(*failure) {
+				d.fetched.Failure.Store(nil) // it may well have passed
+			}
+			err := d.fetch(o)
+			if err != nil && d.ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
+				d.fetched.Failure.Store(&err)
+			}
+			return err
+		})
 	}
 }
 
@@ -138,7 +171,7 @@ func (d *DB) fetch(o *manifest.Origin) error {
 		return err
 	}
 	defer release()
-	if err := store.Fetch(ctx, state, &d.fetched); err != nil {
+	if err := store.WhileAnswering(ctx, func(ctx context.Context) error { return store.Fetch(ctx, state, &d.fetched) }); err != nil {
 		return err
 	}
 	// In this order, so that nothing is written to a backup that the operator has been told may go.

@@ -54,6 +54,10 @@ func Open(dir string) (objstore.Bucket, error) {
 	return &bucket{root: root, writers: semaphore.NewWeighted(maxWriters)}, nil
 }
 
+// Reopen returns a Bucket that makes anew any directory that has gone. This one never does: its
+// user takes the objects there for stored, and must not go on in an empty directory.
+func (b *bucket) Reopen() objstore.Bucket { return &bucket{root: b.root, writers: b.writers} }
+
 func (b *bucket) path(name string) (string, error) {
 	if !fs.ValidPath(name) || name[0] == '.' {
 		return "", fmt.Errorf("%w: %q cannot name a file", objstore.ErrRejected, name)
@@ -79,6 +83,7 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 	}
 	draft, err := os.CreateTemp(drafts, "")
 	if err != nil {
+		b.durableDirs.Delete(drafts) // it holds no object, so a cleaner of empty directories may have removed it
 		return classify(err)
 	}
 	defer os.Remove(draft.Name())

@@ -139,7 +139,11 @@ func (l *locator) OpenPast(ctx *sql.Context, d *storage.Database, asOf any) (*st
 }
 
 func (l *locator) pastOf(d *storage.Database, at base.Timestamp) *plan.Past {
-	return &plan.Past{At: at, OtherNames: l.engine.system.Last().NamesLostAfter(d.ID(), at)}
+	names := l.engine.system.Last().NamesLostAfter(d.ID(), at)
+	if d.Manager().DB().IsInherited(at) {
+		names = append(names, "") // it had no name in this cluster, so only a grant on *.* covered it
+	}
+	return &plan.Past{At: at, OtherNames: names}
 }
 
 // asOf returns a database as it was at a time. The past never changes, so reading it is no
@@ -166,6 +170,9 @@ func (l *locator) asOf(ctx *sql.Context, d *storage.Database, at base.Timestamp)
 	}
 	l.tracker.StallBegan() // the first read as of a time replays the log, which can take minutes
 	defer l.tracker.StallEnded()
+	if err := txn.WhileStoreAnswers(ctx, d.Manager().DB(), l.vars.StoreTimeout, d.Manager().DB().LoadInheritance); err != nil {
+		return nil, err
+	}
 	reader, err := l.engine.snapshots.Open(ctx, past.Client{Account: l.process.Client.User, Evict: l.evict}, d, at, retention,
 		txn.Options{StoreTimeout: l.vars.StoreTimeout, Stalls: l.waits, Failures: l.reads})
 	if err != nil {

@@ -71,9 +71,13 @@ func (s *Manager) earliest(ctx context.Context, id base.DatabaseID, retention ti
 	if err != nil {
 		return 0, err
 	}
-	first, err := manifest.Read(ctx, store, id, 1)
-	if err != nil {
+	earliest := max(newest.Horizon, base.TimestampOf(s.Env.Clock.Wall().Add(-retention)))
+	switch first, err := manifest.Read(ctx, store, id, 1); {
+	case base.IsCorruption(err): // which varve check names, and which keeps no time from being restored
+	case err != nil:
 		return 0, err
+	case first.Horizon == 0 && first.Archived.Seq == 0: // or else it began with another's history
+		earliest = max(earliest, first.Written)
 	}
-	return max(cmp.Or(first.Horizon, first.Written), newest.Horizon, base.TimestampOf(s.Env.Clock.Wall().Add(-retention))), nil
+	return earliest, nil
 }

@@ -136,10 +136,17 @@ func checkNotSystem(id base.DatabaseID) error {
 }
 
 // RecoveryProgress returns how much a recovered database has copied, or nil if it needs nothing from another store.
+// If the last try at copying has failed, it returns that error. The owner goes on trying.
 func (s *Manager) RecoveryProgress(ctx context.Context, database string) (*backup.Progress, error) {
 	d, err := s.openNamed(ctx, database)
 	if err != nil {
 		return nil, err
 	}
-	return d.Fetching(), nil
+	progress := d.Fetching()
+	if progress == nil {
+		return nil, nil
+	} else if failure := progress.Failure.Load(); failure != nil {
+		return nil, fmt.Errorf("%w (it serves, but cannot finish its copy: keep the backup and mend that, or recover --to a time that does not need the object)", *failure)
+	}
+	return progress, nil
 }

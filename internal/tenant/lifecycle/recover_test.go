@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -11,7 +12,10 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -179,6 +183,65 @@ func TestAReplicaSaysWhichNamesAndAccountsItLacks(t *testing.T) {
 		r.cluster(url, backup.End, "changes to names, accounts and settings after .* are lost")
 		if lacks := r.recovered(lifecycle.RecoveryRequest{Database: "shop", URL: url, At: backup.End}, "old"); len(lacks) == 0 {
 			t.Error("an outdated name was not reported")
+		}
+	})
+}
+
+func TestTheHistoryOfARecoveredDatabaseBeginsWithItsSources(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		at := r.say("shop", "old")
+		time.Sleep(time.Minute)
+		r.backUp("shop", false)
+		r.must(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "copy", At: backup.End})))
+		if windows, err := r.Windows(r.ctx, "copy"); err != nil || windows[0].Earliest > at {
+			t.Errorf("its history is %v, and lacks %v: %v", windows, at, err)
+		}
+	})
+}
+
+// bury commits a large value that only the history needs, and returns its name.
+func (r *rig) bury(d *db.DB) string {
+	u, err := d.Upload(r.ctx, []byte("large"))
+	r.must(err)
+	defer u.Release()
+	r.must(u.Wait(r.ctx))
+	r.must(second(d.Commit(r.ctx, kv.Batch{Writes: []kv.Write{{Key: []byte("k"), Value: kv.NewValue(nil, u.Ref)}}})))
+	r.must(second(d.Commit(r.ctx, kv.Batch{Writes: []kv.Write{{Key: []byte("k")}}})))
+	return d.Manifest().Chunk(u.Ref.ID, 0)
+}
+
+func TestRoundsThatFailDoNotKeepTheCorruptObject(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.must(r.Env.Store.Delete(r.ctx, []string{r.bury(r.create("shop"))}))
+		for began := time.Now(); ; time.Sleep(10 * time.Minute) {
+			r.touch("shop")
+			_, err := r.Backup(r.ctx, lifecycle.BackupRequest{Database: "shop"})
+			if err == nil && time.Since(began) > time.Hour {
+				return
+			} else if !base.IsCorruption(err) || time.Since(began) > 5*time.Hour {
+				t.Fatalf("after %v, a round gave %v", time.Since(began), err)
+			}
+		}
+	})
+}
+
+func TestARecoveryThatCannotFinishItsCopySaysWhy(t *testing.T) {
+	withVault(t, func(r *rig, vault *simstore.Store) {
+		name, bucket := r.bury(r.create("shop")), vault.Bucket("operator")
+		r.backUp("shop", false)
+		data, err := bucket.Get(r.ctx, backup.Prefix+name, objstore.Range{})
+		r.must(cmp.Or(err, bucket.Delete(r.ctx, []string{backup.Prefix + name})))
+		r.must(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "copy", At: backup.End})))
+		r.must(second(r.RecoveryProgress(r.ctx, "copy")))
+		time.Sleep(5 * time.Minute)
+		if _, err := r.RecoveryProgress(r.ctx, "copy"); !base.IsCorruption(err) || !strings.Contains(err.Error(), name) {
+			t.Errorf("its progress is %v", err)
+		}
+		r.must(bucket.Create(r.ctx, backup.Prefix+name, data))
+		time.Sleep(5 * time.Minute)
+		if progress, err := r.RecoveryProgress(r.ctx, "copy"); progress != nil || err != nil {
+			t.Errorf("with the object back, its progress is %v", err)
 		}
 	})
 }

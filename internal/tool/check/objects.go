@@ -158,12 +158,12 @@ func (p *part) checkObject(ctx context.Context, o object) error {
 	return nil
 }
 
-// checkStoreIdentity reads the system database's first manifest, without which no node starts.
-func (c *checker) checkStoreIdentity(ctx context.Context) error {
-	if c.report.DB != base.SystemDatabase {
+// checkFirstManifest reads what a first backup needs. Without the system database's, no node starts.
+func (c *checker) checkFirstManifest(ctx context.Context) error {
+	if c.edition != nil {
 		return nil
 	}
-	_, err := manifest.Read(ctx, c.env.Store, base.SystemDatabase, 1)
+	_, err := manifest.Read(ctx, c.env.Store, c.report.DB, 1)
 	return err
 }
 
