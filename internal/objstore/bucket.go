@@ -105,4 +105,6 @@ type Entry struct {
 	Name     string
 	Bytes    int64
 	Modified time.Time
+	// Version changes when the object is replaced: it is its ETag or its generation. Only a Describer gives one.
+	Version string
 }

@@ -43,17 +43,23 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *bucket) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, _, err := b.GetDescribed(ctx, name, r)
+	return data, err
+}
+
+func (b *bucket) GetDescribed(ctx context.Context, name string, r objstore.Range) (_ []byte, d objstore.Description, _ error) {
 	out, err := b.container.NewBlobClient(b.prefix+name).DownloadStream(ctx, &blob.DownloadStreamOptions{Range: blob.HTTPRange{Offset: r.Offset, Count: r.Length}})
 	switch {
 	case bloberror.HasCode(err, bloberror.InvalidRange):
-		return nil, nil
+		return nil, d, nil
 	case err != nil:
-		return nil, classify(err)
+		return nil, d, classify(err)
 	case out.Body == nil:
-		return nil, errNotModified
+		return nil, d, errNotModified
 	}
 	defer out.Body.Close()
-	return remote.ReadBody(out.Body, out.ContentLength, r, out.ContentRange != nil)
+	data, err := remote.ReadBody(out.Body, out.ContentLength, r, valueOf(out.ContentRange))
+	return data, objstore.Description{Version: remote.VersionOf(string(valueOf(out.ETag))), MD5: out.BlobContentMD5}, err
 }
 
 func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]objstore.Entry, error) {
@@ -75,6 +81,7 @@ func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]o
 				Name:     strings.TrimPrefix(valueOf(o.Name), b.prefix),
 				Bytes:    valueOf(valueOf(o.Properties).ContentLength),
 				Modified: valueOf(valueOf(o.Properties).LastModified),
+				Version:  remote.VersionOf(string(valueOf(valueOf(o.Properties).ETag))),
 			})
 		}
 		page.Next = valueOf(out.NextMarker)

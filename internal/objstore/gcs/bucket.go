@@ -3,7 +3,9 @@ package gcs
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -42,22 +44,38 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *bucket) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, _, err := b.GetDescribed(ctx, name, r)
+	return data, err
+}
+
+func (b *bucket) GetDescribed(ctx context.Context, name string, r objstore.Range) (_ []byte, d objstore.Description, _ error) {
 	call := b.objects.Get(b.name, b.prefix+name).Context(ctx)
 	if header := remote.RangeHeader(r); header != nil {
 		call.Header().Set("Range", *header)
 	}
 	resp, err := call.Download()
 	if statusOf(err) == http.StatusRequestedRangeNotSatisfiable {
-		return nil, nil
+		return nil, d, nil
 	} else if err != nil {
-		return nil, classifyOfObject(err)
+		return nil, d, classifyOfObject(err)
 	}
 	defer resp.Body.Close()
-	return remote.ReadBody(resp.Body, &resp.ContentLength, r, resp.Header.Get("Content-Range") != "")
+	data, err := remote.ReadBody(resp.Body, &resp.ContentLength, r, resp.Header.Get("Content-Range"))
+	return data, describe(resp.Header), err
+}
+
+func describe(header http.Header) objstore.Description {
+	d := objstore.Description{Version: header.Get("X-Goog-Generation")}
+	for hash := range strings.SplitSeq(strings.Join(header.Values("X-Goog-Hash"), ","), ",") {
+		if sum, ok := strings.CutPrefix(strings.TrimSpace(hash), "crc32c="); ok {
+			d.CRC32C, _ = base64.StdEncoding.DecodeString(sum) // a garbled one will not match
+		}
+	}
+	return d
 }
 
 func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]objstore.Entry, error) {
-	call := b.objects.List(b.name).Prefix(b.prefix+prefix).Fields("kind", "nextPageToken", "items(name,size,updated)").Context(ctx)
+	call := b.objects.List(b.name).Prefix(b.prefix+prefix).Fields("kind", "nextPageToken", "items(name,size,updated,generation)").Context(ctx)
 	if after > prefix {
 		call.StartOffset(b.prefix + after)
 	}
@@ -71,7 +89,11 @@ func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]o
 		}
 		for _, o := range out.Items {
 			modified, _ := time.Parse(time.RFC3339, o.Updated)
-			page.Entries = append(page.Entries, objstore.Entry{Name: strings.TrimPrefix(o.Name, b.prefix), Bytes: int64(o.Size), Modified: modified})
+			entry := objstore.Entry{Name: strings.TrimPrefix(o.Name, b.prefix), Bytes: int64(o.Size), Modified: modified}
+			if o.Generation != 0 {
+				entry.Version = strconv.FormatInt(o.Generation, 10)
+			}
+			page.Entries = append(page.Entries, entry)
 		}
 		page.Next = out.NextPageToken
 		return page, nil

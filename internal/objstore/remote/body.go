@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/varvedb/varve/internal/objstore"
 )
@@ -29,14 +30,19 @@ func RangeHeader(r objstore.Range) *string {
 	return &header
 }
 
+// VersionOf returns an ETag without the marks that a listing and a header may or may not put around it.
+func VersionOf(etag string) string { return strings.Trim(strings.TrimPrefix(etag, "W/"), `"`) }
+
 // trustedBytes is the most that is allocated on a header's word alone.
 const trustedBytes = 256 << 20
 
-// ReadBody reads the reply to a GET of r, given its Content-Length and whether it has a Content-Range.
-func ReadBody(body io.Reader, length *int64, r objstore.Range, ranged bool) (data []byte, err error) {
+// ReadBody reads the reply to a GET of r, given its Content-Length and its Content-Range.
+func ReadBody(body io.Reader, length *int64, r objstore.Range, contentRange string) (data []byte, err error) {
 	switch {
-	case r.Offset > 0 && !ranged:
+	case r.Offset > 0 && contentRange == "":
 		return nil, fmt.Errorf("%w: it ignores the Range header", objstore.ErrRejected)
+	case contentRange != "" && !strings.HasPrefix(contentRange, "bytes "+strconv.FormatInt(r.Offset, 10)+"-"):
+		return nil, fmt.Errorf("asked for the bytes from %d, and got %q", r.Offset, contentRange)
 	case length == nil || *length < 0 || *length > trustedBytes:
 		data, err = io.ReadAll(body)
 	default:

@@ -3,6 +3,8 @@ package s3
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -71,17 +73,33 @@ func growStack(i int) byte {
 }
 
 func (b *bucket) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, _, err := b.GetDescribed(ctx, name, r)
+	return data, err
+}
+
+func (b *bucket) GetDescribed(ctx context.Context, name string, r objstore.Range) (_ []byte, d objstore.Description, _ error) {
 	out, err := b.client.GetObject(ctx, &sdk.GetObjectInput{Bucket: &b.name, Key: aws.String(b.prefix + name), Range: remote.RangeHeader(r)})
 	switch status := statusOf(err); {
 	case status == http.StatusNotFound && codeOf(err) != "NoSuchBucket":
-		return nil, objstore.ErrNotFound
+		return nil, d, objstore.ErrNotFound
 	case status == http.StatusRequestedRangeNotSatisfiable:
-		return nil, nil
+		return nil, d, nil
 	case err != nil:
-		return nil, classify(err)
+		return nil, d, classify(err)
 	}
 	defer out.Body.Close()
-	return remote.ReadBody(out.Body, out.ContentLength, r, out.ContentRange != nil)
+	data, err := remote.ReadBody(out.Body, out.ContentLength, r, aws.ToString(out.ContentRange))
+	return data, describe(out), err
+}
+
+// describe takes an ETag that looks like an MD5 for one, except where S3 documents that it is none.
+func describe(out *sdk.GetObjectOutput) objstore.Description {
+	d := objstore.Description{Version: remote.VersionOf(aws.ToString(out.ETag))}
+	keyed := out.SSECustomerAlgorithm != nil || out.ServerSideEncryption != "" && out.ServerSideEncryption != types.ServerSideEncryptionAes256
+	if sum, err := hex.DecodeString(d.Version); err == nil && len(sum) == md5.Size && !keyed && out.StorageClass != types.StorageClassExpressOnezone {
+		d.MD5 = sum
+	}
+	return d
 }
 
 func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]objstore.Entry, error) {
@@ -103,6 +121,7 @@ func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]o
 				Name:     strings.TrimPrefix(aws.ToString(o.Key), b.prefix),
 				Bytes:    aws.ToInt64(o.Size),
 				Modified: aws.ToTime(o.LastModified),
+				Version:  remote.VersionOf(aws.ToString(o.ETag)),
 			})
 		}
 		if aws.ToBool(out.IsTruncated) {

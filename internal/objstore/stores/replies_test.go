@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -152,6 +154,25 @@ func TestRepliesTellTheStoresTime(t *testing.T) {
 			if try == 100 {
 				t.Fatalf("%s: the clock stays unchecked: %v", url, err)
 			}
+		}
+	}
+}
+
+func TestAReplyDescribesItsObjectAndBeginsWhereItWasAskedTo(t *testing.T) {
+	for url, want := range map[string]objstore.Description{gs: {Version: "7", CRC32C: []byte("crc!")}, azblob: {Version: "0x8D", MD5: []byte("md5")}} {
+		b := mock(t, url, func(w http.ResponseWriter, _ *http.Request) {
+			maps.Copy(w.Header(), http.Header{
+				"X-Goog-Generation": {"7"}, "X-Goog-Hash": {"md5=bWQ1, crc32c=Y3JjIQ=="}, "Etag": {`"0x8D"`}, "X-Ms-Blob-Content-Md5": {"bWQ1"},
+				"X-Ms-Request-Id": {"1"}, "Content-Type": {"application/octet-stream"}, "Content-Range": {"bytes 1-2/9"},
+			})
+			w.WriteHeader(http.StatusPartialContent)
+			io.WriteString(w, "23")
+		}).(objstore.Describer)
+		if _, got, err := b.GetDescribed(t.Context(), "x", objstore.Range{Offset: 1, Length: 2}); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: %+v, %v", url, got, err)
+		}
+		if data, err := b.Get(t.Context(), "x", objstore.Range{Offset: 3, Length: 2}); err == nil {
+			t.Errorf("%s gave %q for another range", url, data)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,14 +41,20 @@ func readCSV(r *lineReader, v values, table []*column, k chunker) (empty int64, 
 	}
 	for !c.onlyBlankLinesLeft() {
 		at := c.Place
-		if err := c.read(); err != nil {
-			return 0, err
+		if c.startsWith(byteOrderMark) {
+			return 0, badInput(at, "this line begins with a byte order mark, so two files were joined here; give the parts as files of their own")
+		}
+		if err := c.read(); err != nil || c.err != nil {
+			return 0, cmp.Or(c.err, err)
 		}
 		if c.isEmpty() {
 			empty++
 		} else if err := k.addRow(c.Table, head, at, func(rows []byte) ([]byte, error) { return c.appendRow(rows, at) }); err != nil {
 			return 0, err
 		}
+	}
+	if c.err != nil { // a resumed import would take the open chunk for a full one
+		return 0, c.err
 	}
 	return empty, k.flush()
 }

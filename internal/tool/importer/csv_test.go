@@ -48,6 +48,22 @@ func TestACSVLoadsTheSameHoweverItWasSaved(t *testing.T) {
 	f.expect("select name from shop.t", "Zoë")
 }
 
+func TestBytesThatAreNoTextAreRefused(t *testing.T) {
+	f := newFixture(t)
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id,name\n1,a\n2,b")
+	for text, encoding := range map[string]string{
+		"id,name\n1,a\n2,M\x81ller\n": "windows-1252",
+		"id,name\n1,a\n2,\x82":        "shift_jis",
+		utf16 + "c":                   "",
+		utf16 + "\x00\xd8c\x00":       "",
+	} {
+		t.Logf("%q", text)
+		f.expectRefusal(f.importCSV(people, text, importer.Config{}, importer.CSV{Encoding: encoding}), "t.csv", 3)
+	}
+	f.must(f.importCSV(people, utf16+"\xfd\xff", importer.Config{}, importer.CSV{}))
+	f.expect("select name from shop.t where id = 2", "b\ufffd")
+}
+
 func TestABlankLineAmongTheValuesOfOneColumnIsARow(t *testing.T) {
 	f := newFixture(t)
 	f.must(f.importCSV("n int", "n\n1\n\n2\n\n\n", importer.Config{}, importer.CSV{}))
@@ -66,6 +82,7 @@ func TestAFileThatIsNotTheTablesIsRefused(t *testing.T) {
 		"id,name,\n1,Anna,x\n":                 2,
 		"id,name\n1,Zo\xeb\n":                  2,
 		"name,id\nAnna,1\nname,id\n":           3,
+		"name,id\nAnna,1\n\ufeffBo,2\n":        3,
 		"id;price\n1;1.234\n":                  2,
 		"id;price\n1;1,5\n2;1.5\n":             3,
 	} {
@@ -116,6 +133,15 @@ func TestAValueIsKeptOrElseRefusedWithItsCure(t *testing.T) {
 		{"decimal(8,2)", "-.500", plain, "-0.50"},
 		{"decimal(8,2)", "1.900E+01", plain, "19.00"},
 		{"double(8,2)", "1.2345", plain, "!--allow-warnings"},
+		{"double(10,0)", "19.49", plain, "!--allow-warnings"},
+		{"double(10,0)", "19.00", plain, "19"},
+		{"float(10,2)", "1234567.89", plain, "!--allow-warnings"},
+		{"float", "16777217", plain, "!--allow-warnings"},
+		{"float", "1e-60", plain, "!--allow-warnings"},
+		{"float", "-0.100", plain, "-0.1"},
+		{"float", "0", plain, "0"},
+		{"double", "9007199254740993", plain, "!--allow-warnings"},
+		{"double", "0.10000000000000001", plain, "0.1"},
 		{"double", "1.5E-3", plain, "0.0015"},
 		{"bit(8)", "1", plain, "\x01"},
 		{"bit(8)", "00000101", plain, "!decimal number"},

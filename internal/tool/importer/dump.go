@@ -12,6 +12,7 @@ type dumpReader struct {
 	chunker
 	delimiter string
 	script    *script
+	rows      int64
 }
 
 func readDump(r *lineReader, f file, k chunker, sc *script) error {
@@ -20,6 +21,8 @@ func readDump(r *lineReader, f file, k chunker, sc *script) error {
 		d.delimiter, sc.fromMydumper = ";\n", true
 		sc.modes = modes{} // each file has its own settings
 		sc.keys.off = true // as under its own loader
+		sc.tally.files[f.name()] = true
+		defer func() { sc.tally.rows[f.stem()] += d.rows }()
 	} else if d.startsWith("\xff\xfe") || d.startsWith("\xfe\xff") {
 		return badInput(d.Place, "the file is in UTF-16, as PowerShell's > writes it, which also garbles accents and bytes; dump it again with --result-file")
 	} else if d.startsWith("\x1f\x8b") || d.startsWith("\x28\xb5\x2f\xfd") {
@@ -30,6 +33,8 @@ func readDump(r *lineReader, f file, k chunker, sc *script) error {
 	for {
 		if err := d.skipBlanks(); err != nil {
 			return err
+		} else if d.err != nil { // a resumed import would take the open chunk for a full one
+			return d.err
 		} else if d.atEnd() {
 			return d.flush()
 		}
@@ -191,6 +196,7 @@ func (d *dumpReader) readInsert() error {
 		if err := d.addRow(table, head, d.Place, d.appendRow); err != nil {
 			return err
 		}
+		d.rows++
 		if err := d.skipBlanks(); err != nil {
 			return err
 		}

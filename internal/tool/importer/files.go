@@ -10,17 +10,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // file is one of the input's files. They are read in order, as one stream.
@@ -28,6 +23,7 @@ type file struct {
 	path     string
 	bytes    int64
 	modified time.Time
+	version  string // of an object
 	open     func(context.Context) (io.ReadCloser, error)
 	// fromMydumper says that only a semicolon at the end of a line ends a statement.
 	fromMydumper bool
@@ -38,22 +34,14 @@ func (f file) name() string {
 	return strings.TrimSuffix(strings.TrimSuffix(filepath.Base(f.path), ".gz"), ".zst")
 }
 
-// mydumperOrder lists the suffixes of mydumper's files in the order of loading. The empty one stands for data.
-var mydumperOrder = []string{"-schema-create.sql", "-schema.sql", "", "-schema-post.sql", "-schema-view.sql", "-schema-triggers.sql"}
+func isURL(path string) bool { return strings.Contains(path, "://") }
 
-func (f file) mydumperRank() int {
-	rank := slices.IndexFunc(mydumperOrder, func(suffix string) bool { return suffix != "" && strings.HasSuffix(f.name(), suffix) })
-	if rank < 0 {
-		return slices.Index(mydumperOrder, "")
-	}
-	return rank
-}
-
-func listFiles(ctx context.Context, paths []string, csv bool) (files []file, err error) {
+// listFiles lists a directory in a store until that has stayed the same for lag.
+func listFiles(ctx context.Context, paths []string, csv bool, lag time.Duration) (files []file, err error) {
 	for _, path := range paths {
 		var listed []file
-		if strings.Contains(path, "://") {
-			listed, err = listObjects(ctx, path, csv)
+		if isURL(path) {
+			listed, err = listObjects(ctx, path, csv, lag)
 		} else {
 			listed, err = listPath(path, csv)
 		}
@@ -82,7 +70,7 @@ func listPath(path string, csv bool) (files []file, _ error) {
 	}
 	for _, entry := range entries {
 		f := file{path: filepath.Join(path, entry.Name())}
-		if f.isSQL() {
+		if f.isSQL() || f.isMetadata() {
 			if info, err = os.Stat(f.path); err != nil {
 				return nil, err
 			}
@@ -100,49 +88,14 @@ func localFile(path string, info os.FileInfo) file {
 	}}
 }
 
-func (f file) isSQL() bool { return strings.HasSuffix(f.name(), ".sql") }
-
-// orderMydumper returns those of a directory's files that are to be loaded.
-func orderMydumper(dir string, all []file) (files []file, _ error) {
-	for _, f := range all {
-		if filepath.Base(f.path) == "metadata.partial" {
-			return nil, fmt.Errorf("mydumper has not finished writing %s", dir)
-		}
-		f.fromMydumper = true
-		if f.isSQL() {
-			files = append(files, f)
-		}
-	}
-	if len(files) == 0 {
-		return nil, fmt.Errorf("%s has no .sql files", dir)
-	}
-	slices.SortStableFunc(files, func(a, b file) int { return cmp.Compare(a.mydumperRank(), b.mydumperRank()) })
-	return files, nil
-}
-
 // fingerprint tells one input from another, so that only the same one is resumed. It covers all that decides where chunks are cut.
 func fingerprint(files []file, how ...any) string {
 	h := sha256.New()
 	fmt.Fprintln(h, how...)
 	for _, f := range files {
-		fmt.Fprintln(h, filepath.Base(f.path), f.bytes, f.modified.UnixNano())
+		fmt.Fprintln(h, filepath.Base(f.path)+f.version, f.bytes, f.modified.UnixNano())
 	}
 	return fmt.Sprintf("%x", h.Sum(nil)[:6])
-}
-
-// decoder turns a file's bytes into UTF-8.
-type decoder func(io.Reader) io.Reader
-
-// decoderOf returns one that obeys a byte order mark, and otherwise takes the named encoding.
-// It leaves invalid UTF-8 as it is, since that may be meant for a binary column, and must be refused for any other.
-func decoderOf(name string) (decoder, error) {
-	named, err := htmlindex.Get(cmp.Or(name, "utf-8"))
-	if err != nil {
-		return nil, fmt.Errorf("%q is no encoding such as windows-1252 or utf-16le", name)
-	} else if named == unicode.UTF8 {
-		named = encoding.Nop
-	}
-	return func(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(named.NewDecoder())) }, nil
 }
 
 // read opens the file, and adds to progress the bytes that it takes from it. decode may be nil.
@@ -159,6 +112,9 @@ func (f file) read(ctx context.Context, progress *atomic.Int64, decode decoder, 
 			return &BadInput{Place{f.path, 1}, err}
 		}
 	case ".zst":
+		if f.bytes == 0 { // which the decoder would take for an empty text
+			return &BadInput{Place{f.path, 1}, io.ErrUnexpectedEOF}
+		}
 		decoder, err := zstd.NewReader(text)
 		if err != nil {
 			return &BadInput{Place{f.path, 1}, err}
@@ -170,7 +126,7 @@ func (f file) read(ctx context.Context, progress *atomic.Int64, decode decoder, 
 		text = decode(text)
 	}
 	r := newLineReader(text, f.path)
-	r.skip("\xef\xbb\xbf") // a byte order mark
+	r.skip(byteOrderMark)
 	err = use(r)
 	if r.err != nil {
 		return &BadInput{r.Place, r.err}
@@ -220,7 +176,7 @@ func newLineReader(text io.Reader, path string) *lineReader {
 }
 
 func (r *lineReader) note(err error) {
-	if !errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	if err != io.EOF { // one that only wraps it is of a connection, and not of the file
 		r.err = cmp.Or(r.err, err)
 	}
 }

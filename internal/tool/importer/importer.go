@@ -17,10 +17,12 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -42,6 +44,8 @@ type Config struct {
 	ChunkBytes int
 	// SmallTableBytes is the most of a dump's table that is loaded by an ordinary transaction, which starts sooner.
 	SmallTableBytes int
+	// ListingLag is how long a store may leave a new object out of its listings.
+	ListingLag time.Duration
 	// Retrying, unless it is nil, hears why the import has to be resumed.
 	Retrying func(error)
 	// Changed, unless it is nil, hears at once of each of the Changes, which a later Import cannot learn of.
@@ -81,7 +85,7 @@ type Import struct {
 func New(ctx context.Context, cfg Config) (*Import, error) {
 	cfg.Connections = cmp.Or(cfg.Connections, 8)
 	cfg.ChunkBytes, cfg.SmallTableBytes = cmp.Or(cfg.ChunkBytes, 1<<20), cmp.Or(cfg.SmallTableBytes, 4<<20)
-	files, err := listFiles(ctx, cfg.Paths, cfg.CSV != nil)
+	files, err := listFiles(ctx, cfg.Paths, cfg.CSV != nil, cmp.Or(cfg.ListingLag, 15*time.Second))
 	if err != nil {
 		return nil, err
 	}
@@ -257,7 +261,9 @@ func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int
 		to.beginFile(f)
 		err := f.read(ctx, progress, im.decode, func(r *lineReader) error {
 			k := chunker{to: to, maxBytes: im.ChunkBytes}
-			if im.CSV == nil {
+			if f.fromMydumper && f.isMetadata() {
+				return whole.tally.readMetadata(r, f)
+			} else if im.CSV == nil {
 				return readDump(r, f, k, whole)
 			}
 			empty, err := readCSV(r, values{CSV: im.CSV, mayRound: im.AllowWarnings}, im.columns, k)
@@ -268,8 +274,23 @@ func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int
 			return nil, err
 		}
 	}
-	if im.CSV != nil {
-		return whole, nil
+	if err := im.checkListing(ctx); err != nil || im.CSV != nil {
+		return whole, err
 	}
 	return whole, whole.end(Place{im.Paths[0], 1})
+}
+
+// checkListing refuses a directory or an object that was still being copied when it was listed.
+func (im *Import) checkListing(ctx context.Context) error {
+	if !slices.ContainsFunc(im.files, func(f file) bool { return f.fromMydumper || isURL(f.path) }) {
+		return nil
+	}
+	now, err := listFiles(ctx, im.Paths, im.CSV != nil, 0)
+	switch {
+	case IsTransient(err) || errors.Is(err, objstore.ErrRejected): // which says nothing of the input
+		return err
+	case fingerprint(now) != fingerprint(im.files):
+		return &BadInput{Place{im.files[0].path, 1}, cmp.Or(err, errStillCopied)}
+	}
+	return nil
 }

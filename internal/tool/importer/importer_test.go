@@ -130,6 +130,7 @@ func (f *fixture) write(name, text string) string {
 func (f *fixture) newImport(cfg importer.Config, paths ...string) *importer.Import {
 	cfg.Connect, cfg.Database, cfg.Paths, cfg.Connections = f.connect, "shop", paths, 3
 	cfg.ChunkBytes, cfg.SmallTableBytes = 2<<10, 6<<10
+	cfg.ListingLag = time.Millisecond
 	im, err := importer.New(f.Context(), cfg)
 	f.must(err)
 	return im
@@ -175,6 +176,7 @@ DELIMITER ;
 CREATE TABLE keyless (n int, b longblob, foreign key (n) references t (id));
 INSERT INTO keyless VALUES (1, NULL), (1, '` + strings.Repeat("x", 70_000) + `'), (1, NULL);
 CREATE VIEW v AS SELECT count(*) AS n FROM t;
+/*!40101 SET SQL_MODE=@OLD_SQL_MODE */;
 `
 }
 

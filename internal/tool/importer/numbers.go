@@ -78,11 +78,34 @@ func (v *values) shown(number string, mark byte) (string, error) {
 	return number, nil
 }
 
-func (v *values) float(c *column, text string) (string, error) {
-	if c.digits > 0 { // as in DOUBLE(8,2)
-		return v.decimal(c, text)
+// float refuses a number that has more digits than the nearest float has right.
+func (v *values) float(c *column, text string) (number string, err error) {
+	if strings.Contains(c.fullType, ",") { // as in DOUBLE(8,2)
+		number, err = v.decimal(c, text)
+	} else {
+		number, err = v.number(text, true)
 	}
-	return v.number(text, true)
+	bits := 64
+	if c.dataType == "float" {
+		bits = 32
+	}
+	if err == nil && !v.mayRound && !survivesAsFloat(number, bits) {
+		return "", fmt.Errorf("has more digits than %s keeps; change the column, or give --allow-warnings to round it", c.fullType)
+	}
+	return number, err
+}
+
+// survivesAsFloat reports whether the nearest float gives the number back, when it is printed with as many digits, or with as few as tell it from others.
+func survivesAsFloat(number string, bits int) bool {
+	nearest, _ := strconv.ParseFloat(number, bits) // an infinity has no digits
+	digits := significantDigits(number)
+	return digits == significantDigits(strconv.FormatFloat(nearest, 'e', -1, bits)) ||
+		digits == significantDigits(strconv.FormatFloat(nearest, 'e', len(digits)-1, bits))
+}
+
+func significantDigits(number string) string {
+	mantissa, _, _ := strings.Cut(number, "e")
+	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "+-0")
 }
 
 func (v *values) integer(c *column, text string) (string, error) {

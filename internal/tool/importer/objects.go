@@ -4,25 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/objstore/stores"
 )
 
-const (
-	// rangeBytes is how much of an object one request reads.
-	rangeBytes = 16 << 20
-	// listingLimit is how long an import waits to hear from a store at all. After that it rides out any outage.
-	listingLimit = time.Minute
-)
+// listingLimit is how long an import waits for a listing. While it reads, it rides out any outage.
+const listingLimit = time.Minute
 
 // listObjects is listPath for a URL, which names an object or, with a final slash, mydumper's directory.
-func listObjects(ctx context.Context, rawURL string, csv bool) ([]file, error) {
+func listObjects(ctx context.Context, rawURL string, csv bool, lag time.Duration) ([]file, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil {
 		return nil, errors.Unwrap(err) // the URL may hold a secret
@@ -37,13 +34,17 @@ func listObjects(ctx context.Context, rawURL string, csv bool) ([]file, error) {
 		return nil, err
 	}
 	dir, _, _ := strings.Cut(u.String(), "?")
+	describer, ok := bucket.(objstore.Describer)
+	if !ok {
+		return nil, fmt.Errorf("%s: an import reads only from s3://, gs:// and azblob://", dir)
+	}
 	store := objstore.NewClient(bucket, objstore.Config{})
 	fileOf := func(e objstore.Entry) file {
-		return file{path: dir + e.Name, bytes: e.Bytes, modified: e.Modified, open: object{store, e}.open}
+		return file{path: dir + e.Name, bytes: e.Bytes, modified: e.Modified, version: e.Version, open: object{describer, e}.open}
 	}
-	ctx, cancel := context.WithTimeout(ctx, listingLimit)
-	defer cancel()
 	if name != "" || csv {
+		ctx, cancel := context.WithTimeout(ctx, listingLimit)
+		defer cancel()
 		entries, err := store.List(ctx, name, "", 1)
 		if err != nil {
 			return nil, err
@@ -52,81 +53,48 @@ func listObjects(ctx context.Context, rawURL string, csv bool) ([]file, error) {
 		}
 		return []file{fileOf(entries[0])}, nil
 	}
-	var files []file
-	err = store.Walk(ctx, "", func(page []objstore.Entry) (after string, _ error) {
-		for _, e := range page {
-			after = e.Name
-			if !strings.Contains(e.Name, "/") {
-				files = append(files, fileOf(e))
-			}
-		}
-		return after, nil
-	})
+	entries, err := listUntilSettled(ctx, store, lag)
 	if err != nil {
 		return nil, err
+	}
+	var files []file
+	for _, e := range entries {
+		files = append(files, fileOf(e))
 	}
 	return orderMydumper(dir, files)
 }
 
-// object is a file in a store.
-type object struct {
-	store *objstore.Client
-	objstore.Entry
+var errStillCopied = errors.New("files have been added, changed or replaced since the import began; run it again once they are all in place")
+
+// listUntilSettled returns a listing that has every object which was stored before it was called, if listings lag by no more than lag.
+func listUntilSettled(ctx context.Context, store *objstore.Client, lag time.Duration) ([]objstore.Entry, error) {
+	const mostWaits = 4
+	entries, err := listDirectory(ctx, store)
+	for settled, waits := lag == 0, 0; err == nil && !settled; waits++ {
+		if waits == mostWaits {
+			return nil, errStillCopied
+		}
+		if err := clock.Sleep(ctx, lag); err != nil {
+			return nil, err
+		}
+		before := entries
+		entries, err = listDirectory(ctx, store)
+		settled = slices.EqualFunc(before, entries, func(a, b objstore.Entry) bool { return a.Name == b.Name && a.Version == b.Version })
+	}
+	return entries, err
 }
 
-// open fetches each range while the one before it is being used.
-func (o object) open(ctx context.Context) (io.ReadCloser, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	r := &objectReader{ranges: make(chan []byte), cancel: cancel}
-	go func() {
-		defer close(r.ranges)
-		for offset := int64(0); offset < o.Bytes; offset += rangeBytes {
-			var data []byte
-			if data, r.end = o.readRange(ctx, offset); r.end != nil {
-				return
+func listDirectory(ctx context.Context, store *objstore.Client) (entries []objstore.Entry, err error) {
+	ctx, cancel := context.WithTimeout(ctx, listingLimit)
+	defer cancel()
+	err = store.Walk(ctx, "", func(page []objstore.Entry) (after string, _ error) {
+		for _, e := range page {
+			after = e.Name
+			if !strings.Contains(e.Name, "/") {
+				entries = append(entries, e)
 			}
-			r.ranges <- data
 		}
-		r.end = io.EOF
-	}()
-	return r, nil
-}
-
-// readRange lists the object again after reading it, for the reason that fileReader gives.
-func (o object) readRange(ctx context.Context, offset int64) ([]byte, error) {
-	length := min(rangeBytes, o.Bytes-offset)
-	data, readErr := o.store.Read(ctx, o.Name, objstore.Range{Offset: offset, Length: length}, nil)
-	now, err := o.store.List(ctx, o.Name, "", 1)
-	if err != nil {
-		return nil, err
-	} else if len(now) == 0 || now[0].Name != o.Name || now[0].Bytes != o.Bytes || !now[0].Modified.Equal(o.Modified) {
-		return nil, errChanged
-	}
-	return data, readErr
-}
-
-type objectReader struct {
-	ranges chan []byte
-	end    error // set before ranges is closed
-	cancel context.CancelFunc
-	unread []byte
-}
-
-func (r *objectReader) Read(p []byte) (int, error) {
-	if len(r.unread) == 0 {
-		var more bool
-		if r.unread, more = <-r.ranges; !more {
-			return 0, r.end
-		}
-	}
-	n := copy(p, r.unread)
-	r.unread = r.unread[n:]
-	return n, nil
-}
-
-func (r *objectReader) Close() error {
-	r.cancel()
-	for range r.ranges {
-	}
-	return nil
+		return after, nil
+	})
+	return entries, err
 }

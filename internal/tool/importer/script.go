@@ -48,15 +48,19 @@ type script struct {
 	// These are the evidence that the program which wrote the dump has finished. One that fails between two statements leaves no other sign.
 	hasContent    bool  // beyond settings
 	unmatched     Place // of mysqldump's first comment, until its last has come
+	unrestored    Place // of the first SET that saves a setting in a variable @OLD_..., until one has read that
+	oldVariable   string
 	begun         Place // of a BEGIN, until its COMMIT has come
 	uncommitted   Place // of the first row that waits for a COMMIT because autocommit is off
 	autocommitOff bool
 	fromMydumper  bool // which says in another way that it has finished, so its database may really have been empty
+	tally         tally
 }
 
 func newScript(target string) *script {
 	keys := keyChecks{saved: map[string]bool{}, due: map[string]Place{}}
-	return &script{target: target, keys: keys, mayExist: map[string]bool{}, filled: map[string]bool{}}
+	counts := tally{rows: map[string]int64{}, files: map[string]bool{}}
+	return &script{target: target, keys: keys, tally: counts, mayExist: map[string]bool{}, filled: map[string]bool{}}
 }
 
 // original returns the name by which the dump may refer to its own database.
@@ -74,7 +78,7 @@ func (sc *script) comment(at Place, text string) error {
 		}
 		sc.unmatched = at
 	case strings.HasPrefix(text, "-- Dump completed"):
-		sc.unmatched, sc.hasContent = Place{}, true // the database may really have been empty
+		sc.unmatched, sc.unrestored, sc.hasContent = Place{}, Place{}, true // the database may really have been empty
 	}
 	if match := databaseComment.FindStringSubmatch(text); match != nil {
 		sc.commented = match[1]
@@ -84,9 +88,29 @@ func (sc *script) comment(at Place, text string) error {
 
 func (sc *script) checkMatched() error {
 	if sc.unmatched != (Place{}) {
-		return badInput(sc.unmatched, `the dump that begins here has no line "-- Dump completed", so it was cut short; if you meant to cut it, remove this line`)
+		return badInput(sc.unmatched, `the dump that begins here has no line "-- Dump completed", so it was cut short; if you meant to cut it, add that line`)
 	}
 	return nil
+}
+
+// followSaved is given each part of a SET. With or without comments, dumps begin by saving
+// the settings that they change, in variables such as @OLD_SQL_MODE, and end by restoring them.
+func (sc *script) followSaved(at Place, target parse.Token, value tokens) error {
+	open, variable := sc.unrestored != Place{}, userVariable(target)
+	switch {
+	case open && slices.ContainsFunc(value, func(t parse.Token) bool { return userVariable(t) == sc.oldVariable }):
+		sc.unrestored = Place{}
+	case sc.fromMydumper || !strings.HasPrefix(variable, "old_") || len(value) != 1 || systemVariable(value[0]) == "":
+	case !open:
+		sc.unrestored, sc.oldVariable = at, variable
+	case variable == sc.oldVariable: // another dump begins
+		return sc.errUnrestored()
+	}
+	return nil
+}
+
+func (sc *script) errUnrestored() error {
+	return badInput(sc.unrestored, `the dump never restores the setting that it saves here, so it was cut short; if it is whole, end it with a line "-- Dump completed"`)
 }
 
 // end checks that the whole input has been a complete dump.
@@ -94,12 +118,14 @@ func (sc *script) end(first Place) error {
 	switch open := cmp.Or(sc.begun, sc.uncommitted); {
 	case sc.unmatched != Place{}:
 		return sc.checkMatched()
+	case sc.unrestored != Place{}:
+		return sc.errUnrestored()
 	case open != Place{}:
 		return badInput(open, "the transaction that begins here has no COMMIT, so the dump was probably cut short")
 	case !sc.hasContent && !sc.fromMydumper:
 		return badInput(first, "the dump is empty")
 	}
-	return nil
+	return sc.tally.check()
 }
 
 // tokens is the rest of a statement, as the server's lexer divides it.

@@ -183,6 +183,7 @@ func TestACommentDoesNotHideTheRestOfADumpWhoseLinesEndInCR(t *testing.T) {
 func TestAnIDOfZeroIsKept(t *testing.T) {
 	f, dir := newFixture(t), t.TempDir()
 	for name, text := range map[string]string{
+		"metadata":              finished,
 		"shop.users-schema.sql": "CREATE TABLE `users` (`id` int AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT=6;\n",
 		"shop.users.sql":        "/*!40101 SET NAMES binary*/;\nINSERT INTO `users` VALUES\n(0),\n(5);\n",
 	} {
@@ -272,6 +273,7 @@ func TestAnImportIsNotReplacedByItself(t *testing.T) {
 
 func TestAnEmptyDatabaseKeepsItsCollation(t *testing.T) {
 	f, dir := newFixture(t), t.TempDir()
+	f.must(os.WriteFile(filepath.Join(dir, "metadata"), []byte(finished), 0o600))
 	f.must(os.WriteFile(filepath.Join(dir, "live-schema-create.sql"), []byte("CREATE DATABASE `live` /*!40100 CHARSET utf8mb4 COLLATE utf8mb4_bin */;\n"), 0o600))
 	f.must(f.newImport(importer.Config{}, dir).Run(t.Context()))
 	f.expectTables("")
@@ -393,4 +395,19 @@ func TestARevokeReachesAnImportedTrigger(t *testing.T) {
 	if _, err := f.pool.Exec("insert into shop.notes values (0)"); err == nil || !strings.Contains(err.Error(), "1142") {
 		f.Errorf("the trigger ended with: %v", err)
 	}
+}
+
+func TestADumpWithoutCommentsMustRestoreItsSettings(t *testing.T) {
+	f := newFixture(t)
+	const (
+		opening = "\n/*!40103 SET @OLD_TIME_ZONE=@@TIME_ZONE */;\n/*!40101 SET @OLD_SQL_MODE=@@SQL_MODE, SQL_MODE='' */;\n"
+		table   = "DROP TABLE IF EXISTS t; CREATE TABLE t (id int); SET @OLD_AUTOCOMMIT=@@AUTOCOMMIT, @@AUTOCOMMIT=0; COMMIT; SET AUTOCOMMIT=@OLD_AUTOCOMMIT;\n"
+		closing = "/*!40103 SET TIME_ZONE=IFNULL(@OLD_TIME_ZONE, 'system') */;\n/*!40101 SET SQL_MODE=@OLD_SQL_MODE */;\n"
+	)
+	f.expectRefusal(f.importText(opening+table), "shop.sql", 2)
+	f.expectRefusal(f.importText(opening+table+opening+table+closing), "shop.sql", 2)
+	f.expectRefusal(f.importText(opening+table+closing+opening+table), "shop.sql", 8)
+	f.expectDatabases("")
+	f.must(f.importText(opening + table + closing))
+	f.must(f.importText(opening + table + "-- Dump completed\n"))
 }

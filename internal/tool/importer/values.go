@@ -73,6 +73,9 @@ func (sc *script) set(at Place, ts tokens) (kind, error) {
 		}
 		target, value := assignment[0], assignment[1:]
 		assigns := value.take("=", ":=")
+		if err := sc.followSaved(at, target, value); err != nil {
+			return 0, err
+		}
 		name := systemVariable(target)
 		if target.Kind != parse.AtName {
 			name = strings.ToLower(target.Value())
