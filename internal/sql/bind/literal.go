@@ -18,6 +18,19 @@ func (t translator) literal(v *sqlparser.SQLVal) (expr.Expr, error) {
 		return t.build.String(text), nil
 	case sqlparser.IntVal, sqlparser.FloatVal:
 		return expr.Number(text)
+	}
+	raw, err := bytesOf(v)
+	if err != nil {
+		return nil, err
+	}
+	return expr.Hexadecimal(raw), nil
+}
+
+// bytesOf returns those of a string, or of a literal in hexadecimal or in bits.
+func bytesOf(v *sqlparser.SQLVal) ([]byte, error) {
+	switch text := string(v.Val); v.Type {
+	case sqlparser.StrVal:
+		return v.Val, nil
 	case sqlparser.HexNum:
 		text = strings.Repeat("0", len(text)%2) + text[len("0x"):]
 		fallthrough
@@ -26,13 +39,13 @@ func (t translator) literal(v *sqlparser.SQLVal) (expr.Expr, error) {
 		if err != nil {
 			return nil, sqlerr.Syntax.New("x'%.64s' is not a hexadecimal literal", text)
 		}
-		return expr.Hexadecimal(raw), nil
+		return raw, nil
 	case sqlparser.BitVal:
 		raw := make([]byte, (len(text)+7)/8)
 		for i := range text {
 			raw[len(raw)-1-i/8] |= (text[len(text)-1-i] - '0') << (i % 8)
 		}
-		return expr.Hexadecimal(raw), nil
+		return raw, nil
 	}
 	return nil, unknownSyntax(v)
 }

@@ -75,7 +75,7 @@ func fileFormat(ast *sqlparser.Load) *plan.File {
 	f := &plan.File{Name: ast.Infile, FieldsTerminatedBy: "\t", EscapedBy: `\`, LinesTerminatedBy: "\n"}
 	take := func(into *string, given *sqlparser.SQLVal) {
 		if given != nil {
-			*into = string(given.Val)
+			*into = string(must(bytesOf(given)))
 		}
 	}
 	if fields := ast.Fields; fields != nil {
@@ -99,6 +99,9 @@ func fileFormat(ast *sqlparser.Load) *plan.File {
 	}
 	if ast.IgnoreNum != nil {
 		f.IgnoreLines, _ = strconv.ParseInt(string(ast.IgnoreNum.Val), 10, 64) // the largest, if it is larger
+	}
+	if f.IgnoreLines > 0 && f.LinesTerminatedBy == "" { // MySQL would load them
+		refuse("IGNORE n LINES is not supported unless lines have a terminator of their own; remove the lines from the file")
 	}
 	return f
 }

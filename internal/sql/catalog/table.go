@@ -61,6 +61,12 @@ func (c *Column) Bounds() string {
 	return strings.TrimSuffix(bounds, "]")
 }
 
+// HasConstantDefault reports whether its default is a literal other than NULL, and not the time or an expression.
+func (c *Column) HasConstantDefault() bool {
+	text := strings.ToUpper(c.Default)
+	return text != "" && text != "NULL" && text[0] != '(' && !strings.HasPrefix(text, "CURRENT_TIMESTAMP") && !strings.HasPrefix(text, "NOW(")
+}
+
 // PrimaryName is the name of every table's first index.
 const PrimaryName = "PRIMARY"
 

@@ -252,15 +252,15 @@ const (
 )
 
 func (c column) defaultKind() defaultKind {
-	switch text := strings.ToUpper(c.Default); {
-	case text == "" || text == "NULL":
+	switch {
+	case c.HasConstantDefault():
+		return constantDefault
+	case c.Default == "" || strings.EqualFold(c.Default, "NULL"):
 		return noDefault
-	case strings.HasPrefix(text, "CURRENT_TIMESTAMP"), strings.HasPrefix(text, "NOW("):
-		return clockDefault
-	case text[0] == '(':
+	case c.Default[0] == '(':
 		return computedDefault
 	}
-	return constantDefault
+	return clockDefault
 }
 
 // clock spells the time of day with the column's digits.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -330,7 +332,11 @@ func (x value) storeMember(to sql.Type) (any, *Misfit) {
 		n = whole.bits()
 		found = fits && inRange && n <= largest && (n > 0 || kindOf(to) == kindSet || x.t.Equals(to))
 	} else if n, found = findMembers(x.memberNames(to), to); !found {
-		if number, err := strconv.ParseUint(x.text(), 10, 64); err == nil && number <= largest && (number > 0 || kindOf(to) == kindSet) {
+		text := x.text()
+		if kindOf(to) == kindEnum {
+			text = strings.TrimRight(text, " ")
+		}
+		if number, err := strconv.ParseUint(strings.TrimPrefix(strings.TrimLeft(text, " "), "+"), 10, 64); err == nil && number <= largest && (number > 0 || kindOf(to) == kindSet) {
 			n, found = number, true
 		}
 	}
@@ -398,15 +404,23 @@ func (x value) withoutFraction() value {
 	return x
 }
 
+// garbledMoment matches a text that begins as a date, but of which MySQL keeps nothing: it has a space within its time, as in 5:06 PM,
+// or something after a date without delimiters, or an offset from UTC that is not from -13:59 to +14:00.
+var garbledMoment = regexp.MustCompile(`^\d+[[:punct:]]+\d+[[:punct:]]+\d+\D+\d+([[:punct:]]+\d+)?[[:punct:]]*\s|^[\dT]{5,}[^\dT.]|` +
+	`^(\d+\D+){5}\d+(\.\d*)?([-+](\d*$|(1[5-9]|[2-9]\d):|14:(0[1-9]|[1-9])|\d\d:[6-9])|-(00|14):00)`)
+
 func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 	r := x.moment(env)
 	if !r.ok {
 		env.refuseIfKept(r, x.text())
 	}
+	if kindOf(to) == kindDate && !env.InTable { // 23:59:59.5 is the next day
+		r.Time = r.Round(time.Second)
+	}
 	t := roundMoment(r.Time, to)
 	fits := r.ok && !r.trailing
 	switch {
-	case !r.ok, t.Year() > 9999:
+	case !r.ok, t.Year() > 9999, !env.InTable && (r.trailing || r.offset) && garbledMoment.MatchString(x.spelled()):
 		t, fits = types.ZeroTime, false
 	case isZeroDate(t):
 		fits = fits && !env.refusesZeroDate()

@@ -166,11 +166,11 @@ func (g *grammar) fieldFormat() *sqlparser.Fields {
 		case "":
 			return fields
 		case "terminated by":
-			fields.TerminatedBy = g.textLiteral()
+			fields.TerminatedBy = g.separator()
 		case "escaped by":
-			fields.EscapedBy = g.textLiteral()
+			fields.EscapedBy = g.separator()
 		default:
-			fields.EnclosedBy = &sqlparser.EnclosedBy{Optionally: option != "enclosed by", Delim: g.textLiteral()}
+			fields.EnclosedBy = &sqlparser.EnclosedBy{Optionally: option != "enclosed by", Delim: g.separator()}
 		}
 	}
 }
@@ -182,11 +182,18 @@ func (g *grammar) lineFormat() *sqlparser.Lines {
 	for lines := new(sqlparser.Lines); ; {
 		switch {
 		case g.take("starting by"):
-			lines.StartingBy = g.textLiteral()
+			lines.StartingBy = g.separator()
 		case g.take("terminated by"):
-			lines.TerminatedBy = g.textLiteral()
+			lines.TerminatedBy = g.separator()
 		default:
 			return lines
 		}
 	}
+}
+
+func (g *grammar) separator() *sqlparser.SQLVal {
+	if g.peek().Kind == Bytes {
+		return g.bytesLiteral()
+	}
+	return g.textLiteral()
 }

@@ -100,6 +100,8 @@ type TableColumn struct {
 	Padding       expr.Padding
 	Bounds        expr.Bounds
 	Generated     string // the SQL that computes it, if any does
+
+	HasConstantDefault bool
 }
 
 // IndexKind says what a Range of an index means.

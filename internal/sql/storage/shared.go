@@ -87,7 +87,7 @@ func (l *layout) describe() {
 		l.planned.Columns = append(l.planned.Columns, plan.TableColumn{
 			Name: c.Name, Type: l.schema[i].Type, Nullable: c.Nullable, AutoIncrement: c.AutoIncrement,
 			Hidden: c.Hidden || c.ForIndex, Internal: c.ForIndex, Generated: c.Generated, Padding: paddingOf(&c, l.schema[i].Type),
-			Bounds: boundsOf(c.Extra).Bounds,
+			Bounds: boundsOf(c.Extra).Bounds, HasConstantDefault: c.HasConstantDefault(),
 		})
 	}
 	l.planned.Indexes = append(l.planned.Indexes, l.primary.describe(all))

@@ -112,11 +112,11 @@ func LoginCollation(number uint16) (sql.CollationID, error) {
 
 // adoptCollation does for the result of LoginCollation what SET NAMES would. A client that names utf8mb3 is given utf8mb4.
 func (s *Set) adoptCollation(named sql.CollationID) {
-	if named == sql.Collation_Unspecified || named == sql.Collation_binary {
+	if named == sql.Collation_Unspecified {
 		return
 	}
 	set, otherwise := named.CharacterSet().Name(), named.CharacterSet().DefaultCollation()
-	if encodingOf(set) == UTF8 {
+	if strings.HasPrefix(set, "utf8") {
 		set, otherwise = "utf8mb4", sql.Collation_utf8mb4_general_ci
 	}
 	_, rules, _ := strings.Cut(named.Name(), "_")

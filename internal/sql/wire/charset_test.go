@@ -171,3 +171,11 @@ func TestALatin1ClientsBytesReachABinaryColumnUnchanged(t *testing.T) {
 		c.expect("(E980 E9 C3A9)", "select hex(a), hex(b), hex(s) from w")
 	}
 }
+
+func TestALoginAsBinaryGetsEachColumnsOwnBytes(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create table people (name varchar(20) character set latin1)", "insert into people values ('Zoë')")
+	c := r.dial("root@/d?collation=binary").must("insert into people values ('Ren\xe9')")
+	c.expect("(binary binary binary binary)", "select @@character_set_client, @@character_set_connection, @@character_set_results, @@collation_connection")
+	c.expect("(Ren\xe9) (Zo\xeb)", "select name from people order by name")
+}

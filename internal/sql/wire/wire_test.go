@@ -130,9 +130,9 @@ func TestLoadDataReadsAsMySQLDoes(t *testing.T) {
 		{csv + "ignore 1 lines (n, @s, id) set s = concat(@s, n + 1)", "n,s,id\r\n5,a,1\r\n6,\\N,2\r\n", "(1 [a6] 5) (2 NULL 6)"},
 		{"lines starting by '>' (@id) set id = @id", "x>1\nnothing\n>2\n", "(1 NULL 7) (2 NULL 7)"},
 		{"character set latin1 (id, s)", "1\t\xe9t\xe9\n", "(1 [été] 7)"},
-		{"fields terminated by ',' lines terminated by ''", "1,a,5,2,b,6,3,c", "(1 [a] 5) (2 [b] 6) (3 [c] 7)"},
-		{csvWithoutLines + "ignore 1 lines (id, s)", `id,"s,t",1,"a,b",2,"c",`, "(1 [a,b] 7) (2 [c] 7)"},
-		{"fields terminated by ',' lines starting by '>' terminated by '' ignore 1 lines (id, s)", ">id,s,>1,a,>2,b,", "(1 [a] 7) (2 [b] 7)"},
+		{"fields terminated by ',' lines terminated by ''", "1,a,5,2,b,6,3,c", "(1 [a] 5) (2 [b] 6) (3 [c] 0)"},
+		{csvWithoutLines + "(id, s)", `1,"a,b",2,"c",`, "(1 [a,b] 7) (2 [c] 7)"},
+		{"fields terminated by ',' lines starting by '>' terminated by '' (id, s)", ">1,a,>2,b,", "(1 [a] 7) (2 [b] 7)"},
 		{`fields terminated by '\n' (id, s)`, "1\na\n2\nb\n", "(1 [a] 7) (2 [b] 7)"},
 	} {
 		mysql.RegisterReaderHandler(t.Name(), func() io.Reader { return strings.NewReader(test.file) })
@@ -142,6 +142,7 @@ func TestLoadDataReadsAsMySQLDoes(t *testing.T) {
 	mysql.RegisterReaderHandler(t.Name(), func() io.Reader { return strings.NewReader("1\t0\t3\n") })
 	c.must("create table g (a int, twice int as (2 * a) stored, b int)", "load data local infile 'Reader::"+t.Name()+"' into table g")
 	c.expect("(1 2 3)", "select * from g")
+	c.expect("error 1235", "load data local infile 'Reader::"+t.Name()+"' into table g "+csvWithoutLines+"ignore 1 lines") // MySQL ignores none
 }
 
 func TestHalfAFileIsNotLoaded(t *testing.T) {

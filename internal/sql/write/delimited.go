@@ -5,14 +5,23 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math/bits"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // maxLineBytes leaves room for the largest value among others.
 const maxLineBytes = row.MaxValueBytes + row.MaxValueBytes/4
+
+// errQuoteEscapes stands in for MySQL's result, which is to lose the next line, or to keep the quotes of the file's last field.
+var errQuoteEscapes error = sqlerr.Unsupported.New("A quote that is also the escape cannot end a file, or a line that is passed over; say ESCAPED BY ''")
 
 // delimited reads the lines of a file in the format that a LOAD DATA describes.
 type delimited struct {
@@ -60,7 +69,7 @@ func (d *delimited) skip(text string) bool {
 	return true
 }
 
-// take returns the next byte, of which there must be one.
+// take returns the next byte, if there is one.
 func (d *delimited) take() byte {
 	c, _ := d.in.ReadByte()
 	return c
@@ -77,40 +86,48 @@ func (d *delimited) takePlain() []byte {
 	return next[:n]
 }
 
-// skipLine minds escapes but not quotes, as MySQL's IGNORE n LINES does.
-func (d *delimited) skipLine() {
-	if d.format.LinesTerminatedBy == "" {
-		d.line() // the next one repeats any error
-		return
-	}
-	for !d.atEnd() && !d.skip(d.format.LinesTerminatedBy) {
-		if escape := d.format.EscapedBy; escape == d.format.EnclosedBy || !d.skip(escape) || !d.atEnd() {
-			d.take()
+// skipLine passes over the rest of a line, and reports whether that had anything. As in MySQL, it minds escapes but not quotes.
+func (d *delimited) skipLine() (hadText bool) {
+	end, escape := d.format.LinesTerminatedBy, d.format.EscapedBy
+	for ; end != "" && !d.atEnd() && !d.skip(end); hadText = true {
+		if d.skip(escape) && escape == d.format.EnclosedBy && d.skip(end) {
+			d.err = errQuoteEscapes
+		} else if d.hidesDelimiter() {
+			d.err = invalidText.New("Invalid utf8mb4 character string in a line that is passed over; name the file's encoding with CHARACTER SET")
 		}
+		d.take()
 	}
+	return hadText
 }
 
-// line returns the fields of the next line, each a string or nil, or else io.EOF. Of any beyond its
-// width, it keeps only the first. If lines have no terminator, each ends when it has its width.
-func (d *delimited) line() ([]any, error) {
+// hidesDelimiter reports whether the next byte would begin a character of UTF-8 that runs on over a special byte, which MySQL would then miss.
+func (d *delimited) hidesDelimiter() bool {
+	next := d.peek(utf8.UTFMax)
+	if d.format.Charset != sql.CharacterSet_utf8mb4 || len(next) == 0 || next[0] < utf8.RuneSelf {
+		return false
+	}
+	character := next[:min(len(next), bits.LeadingZeros8(^next[0]))]
+	return slices.ContainsFunc(character[1:], func(c byte) bool { return d.special[c] && c < utf8.RuneSelf })
+}
+
+// line returns the fields of the next line, each a string or nil, and whether it had more than
+// its width, or else io.EOF. If lines have no terminator, each ends when it has its width.
+func (d *delimited) line() (_ []any, surplus bool, _ error) {
 	for prefix := d.format.LinesStartingBy; prefix != "" && !d.atEnd() && !d.skip(prefix); {
 		d.take()
 	}
 	if d.atEnd() {
-		return nil, cmp.Or(d.err, io.EOF)
+		return nil, false, cmp.Or(d.err, io.EOF)
 	}
 	d.room, d.fields = maxLineBytes, d.fields[:0]
-	for more := true; more && (len(d.fields) == 0 || !d.atEnd()); {
+	more := true
+	for more && len(d.fields) < d.width && !d.atEnd() {
 		var field any
 		field, more = d.field()
-		if len(d.fields) <= d.width {
-			d.fields = append(d.fields, field)
-		}
-		if end := d.format.LinesTerminatedBy; more && len(d.fields) == d.width && (end == "" || d.skip(end)) {
-			break // so a line's last field may have a terminator of its own
-		}
+		d.fields = append(d.fields, field)
 	}
-	return d.fields, d.err
+	surplus = more && d.skipLine()
+	return d.fields, surplus, d.err
 }
 
 // terminator passes over the end of a field, if that comes next, and says if its line goes on.
@@ -123,6 +140,24 @@ func (d *delimited) terminator() (found, more bool) {
 }
 
 var escapes = map[byte]byte{'0': 0, 'b': '\b', 'n': '\n', 'r': '\r', 't': '\t', 'Z': 0x1a}
+
+// takeEscaped returns the next byte, or the one that an escape stands for, and whether that was the N of NULL.
+func (d *delimited) takeEscaped() (_ byte, escapedN bool) {
+	quote, escape := d.format.EnclosedBy, d.format.EscapedBy
+	switch {
+	case escape == quote && d.skip(quote+quote):
+		return quote[0], false
+	case escape == quote || !d.skip(escape):
+		return d.take(), false
+	case d.atEnd():
+		return escape[0], false
+	}
+	c := d.take()
+	if meant, ok := escapes[c]; ok {
+		return meant, false
+	}
+	return c, c == 'N'
+}
 
 func (d *delimited) field() (_ any, more bool) {
 	quote, escape := d.format.EnclosedBy, d.format.EscapedBy
@@ -137,6 +172,9 @@ func (d *delimited) field() (_ any, more bool) {
 			return quote + string(text), false // it was no quote after all
 		}
 		closing := quoted && d.skip(quote)
+		if closing && escape == quote && d.atEnd() {
+			d.err = cmp.Or(d.err, errQuoteEscapes)
+		}
 		if closing && d.skip(quote) {
 			text = append(text, quote...)
 			continue
@@ -146,22 +184,13 @@ func (d *delimited) field() (_ any, more bool) {
 				break
 			}
 		}
-		switch {
-		case closing:
+		if closing {
 			text = append(text, quote...)
-		case escape == quote && d.skip(quote+quote):
-			text = append(text, quote...)
-		case escape == quote || !d.skip(escape):
-			text = append(text, d.take())
-		case d.atEnd():
-			text = append(text, escape...)
-		default:
-			c := d.take()
-			if meant, ok := escapes[c]; ok {
-				c = meant
-			}
-			text, escapedN = append(text, c), c == 'N'
+			continue
 		}
+		var c byte
+		c, escapedN = d.takeEscaped()
+		text = append(text, c)
 	}
 	d.text = text
 	if escapedN && len(text) == 1 || quote != "" && !quoted && string(text) == "NULL" {

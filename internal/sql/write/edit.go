@@ -71,7 +71,11 @@ func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
 		return nil
 	}
 	e.defaultless = append(e.defaultless, ordinal)
-	return e.run.tolerate(sqlerr.NoDefault.New("Field '%s' doesn't have a default value", c.Name))
+	err := sqlerr.NoDefault.New("Field '%s' doesn't have a default value", c.Name)
+	if types.IsGeometry(c.Type) { // which has no zero
+		return err
+	}
+	return e.run.tolerate(err)
 }
 
 // fillNulls deals with the NULLs that were left for a trigger to repair.
@@ -92,7 +96,7 @@ func (e *edit) fillNulls(values sql.Row, except int) (err error) {
 func (e *edit) insteadOfNull(ordinal int) (any, error) {
 	c := e.columns[ordinal]
 	err := sqlerr.NotNull.New("Column '%s' cannot be null", c.Name)
-	if !e.run.lenient() || e.run.singleRow && !e.run.Ignore {
+	if !e.run.lenient() || e.run.singleRow && !e.run.Ignore || types.IsGeometry(c.Type) {
 		return nil, err
 	}
 	e.run.warn(err)

@@ -88,6 +88,11 @@ func (r *run) prepareNew(fields []any, types []sql.Type, values []expr.Expr) (er
 	if err := e.fillDefaults(&p, defaulted); err != nil {
 		return err
 	}
+	if r.File != nil && r.Ignore { // MySQL shows the triggers of a LOAD DATA the zero, and those of an INSERT a NULL
+		if err := e.fillMissing(&p); err != nil {
+			return err
+		}
+	}
 	for _, id := range r.carries {
 		p.carried = append(p.carried, r.env.Columns[id])
 	}
@@ -117,7 +122,7 @@ func (e *edit) takeFields(p *pending, fields []any, types []sql.Type) (err error
 		case i >= len(fields):
 			err = e.takeMissingField(p, field)
 		case field.Ordinal >= 0:
-			err = e.put(p.row, field.Ordinal, fields[i], types[i], p.number)
+			err = e.takeField(p, field.Ordinal, fields[i], types[i])
 		case field.Variable != "":
 			err = r.ctx.SetUserVariable(r.ctx, field.Variable, fields[i], types[i])
 		}
@@ -149,6 +154,17 @@ func (e *edit) fillDefaults(p *pending, ordinals []int) error {
 	return nil
 }
 
+func (e *edit) fillMissing(p *pending) error {
+	for _, i := range p.missing {
+		if p.row[i] == nil { // or a trigger has given it a value
+			if err := e.fillWithoutDefault(p.row, i); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (e *edit) applyInsert(p *pending) error {
 	values := p.row
 	if e.fires(false, plan.Insert) {
@@ -156,12 +172,8 @@ func (e *edit) applyInsert(p *pending) error {
 			return err
 		}
 	}
-	for _, i := range p.missing {
-		if values[i] == nil { // or a trigger has given it a value
-			if err := e.fillWithoutDefault(values, i); err != nil {
-				return err
-			}
-		}
+	if err := e.fillMissing(p); err != nil {
+		return err
 	}
 	if err := e.fillNulls(values, e.auto); err != nil {
 		return err

@@ -5,10 +5,13 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 var (
@@ -39,10 +42,11 @@ func (r *run) readFile() (err error) {
 	charsets, fieldTypes := r.describeFields()
 	for err == nil {
 		var fields []any
-		if fields, err = lines.line(); err == io.EOF {
+		var surplus bool
+		if fields, surplus, err = lines.line(); err == io.EOF {
 			return nil
 		}
-		if err == nil && len(fields) > len(r.Fields) {
+		if err == nil && surplus {
 			err = r.tolerate(tooManyFields.New("Row %d was truncated; it contained more data than there were input columns", r.records+1))
 		}
 		if err == nil {
@@ -98,7 +102,25 @@ func holdsBytes(t sql.Type) bool {
 	return !types.IsTextOnly(t) && !types.IsEnum(t) && !types.IsSet(t) && !types.IsJSON(t)
 }
 
-// takeMissingField is for a line that is too short. The column has its default, or else its type's zero.
+// takeField gives a column its value from a file, or from a list of literals.
+func (e *edit) takeField(p *pending, ordinal int, v any, from sql.Type) error {
+	c, ctx := &e.columns[ordinal], e.run.ctx
+	switch text, isText := v.(string); {
+	case e.run.File == nil:
+	case v == nil && !c.Nullable && types.IsTimestampType(c.Type):
+		unit := timespan.Of(c.Type.(sql.DatetimeType).Precision()).Unit()
+		v, from = zone.Of(ctx).Clock(ctx.QueryTime()).Truncate(unit), c.Type
+	case isText && (types.IsTime(c.Type) || c.Type.Type() == sqltypes.Time):
+		var known bool
+		if v, known = timeInFile(text, c.Type); !known {
+			return sqlerr.Unsupported.New("The time '%.64s' for column '%s' at row %d is in a form that is not supported; "+
+				"load it into a variable, and SET the column with STR_TO_DATE", text, c.Name, p.number)
+		}
+	}
+	return e.put(p.row, ordinal, v, from, p.number)
+}
+
+// takeMissingField is for a line that is too short. As in MySQL, a column that is NOT NULL or has a constant default gets its type's zero.
 func (e *edit) takeMissingField(p *pending, field plan.Field) error {
 	r := e.run
 	if field.Variable != "" {
@@ -110,10 +132,9 @@ func (e *edit) takeMissingField(p *pending, field plan.Field) error {
 		return err
 	}
 	switch c := e.columns[field.Ordinal]; {
-	case e.Defaults[field.Ordinal] != nil:
-		return e.assign(p.row, field.Ordinal, e.Defaults[field.Ordinal], p.number)
-	case !c.Nullable && !c.AutoIncrement:
-		return e.put(p.row, field.Ordinal, expr.ImplicitDefault(r.ctx, c.Type), c.Type, p.number)
+	case c.AutoIncrement, c.Nullable && !c.HasConstantDefault, !c.Nullable && (types.IsTimestampType(c.Type) || types.IsGeometry(c.Type)):
+		return e.takeField(p, field.Ordinal, nil, c.Type)
+	default:
+		return e.takeField(p, field.Ordinal, expr.ImplicitDefault(r.ctx, c.Type), c.Type)
 	}
-	return nil
 }
