@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/spinlock"
@@ -29,6 +30,8 @@ type Manager struct {
 	exclusion atomic.Pointer[Exclusion]
 	onRelease atomic.Pointer[func(context.Context) error]
 
+	inheritedAt time.Time // of the last commit before the database was opened
+
 	uploads uploadPool
 	holds   *holds // shared with the Managers of its past
 	readers readers
@@ -41,7 +44,10 @@ type Manager struct {
 }
 
 // NewManager returns the Manager for d. There must be only one.
-func NewManager(d *db.DB) *Manager { return (&Manager{source: d, db: d}).init() }
+func NewManager(d *db.DB) *Manager {
+	age := time.Duration(base.TimestampOf(d.Wall())-d.Last().Time) * time.Microsecond
+	return (&Manager{source: d, db: d, inheritedAt: time.Now().Add(-max(age, 0))}).init()
+}
 
 func (m *Manager) init() *Manager {
 	m.holds = &holds{}

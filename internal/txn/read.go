@@ -271,6 +271,8 @@ func (t *Txn) start(ctx context.Context) error {
 		return ErrEnded
 	case t.m.replica != nil:
 		return t.startOnReplica(ctx)
+	case t.opts.ReadOnly && !t.opts.Backdating.At.IsZero():
+		return t.startBackdated()
 	case t.opts.ReadOnly && t.opts.Dated:
 		return t.startDated()
 	case t.opts.ReadOnly:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,6 +22,7 @@ const recentCommitsBytes = 6 << 20
 // footprint is what one commit changed.
 type footprint struct {
 	seq     base.Seq
+	at      time.Time // when it was appended
 	summary summary
 	keys    [][]byte // in order
 	clears  []kv.Span
@@ -180,7 +182,7 @@ func (c *recentCommits) leave(r *readSet) { c.readers.Leave(r.place) }
 
 // recordLocked makes w the window, with f as its last commit.
 func (c *recentCommits) recordLocked(f footprint, w *window) {
-	*w = *c.load()
+	*w, f.at = *c.load(), time.Now()
 	c.lastWrites.noteLocked(&f, w)
 	w.commits, w.last, w.bytes = append(w.commits, f), f.seq, w.bytes+f.bytes
 	c.current.Store(w)

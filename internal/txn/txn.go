@@ -89,6 +89,8 @@ type Options struct {
 	ReadOnly bool
 	// Dated has a read-only transaction note the time of its snapshot: see Txn.Moment.
 	Dated bool
+	// Backdating is for a read-only transaction.
+	Backdating Backdating
 	// OneShot says that no client's think time falls inside the transaction, as
 	// with an autocommit statement. It is a hint for scheduling.
 	OneShot bool

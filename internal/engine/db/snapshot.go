@@ -130,6 +130,15 @@ func (s *Snapshot) Reach(limit base.Seq) (_ base.Seq, ok bool) {
 // MoveTo saves taking a new snapshot and closing this one. Reach must have allowed it, and no read may be running.
 func (s *Snapshot) MoveTo(seq base.Seq) { s.seq = seq }
 
+// MoveBack is MoveTo for an earlier commit. It reports false if a checkpoint has come since.
+func (s *Snapshot) MoveBack(seq base.Seq) bool {
+	if seq < s.version.checkpoint.Commit.Seq {
+		return false
+	}
+	s.seq = seq
+	return true
+}
+
 func (d *DB) latestSeq(limit base.Seq) base.Seq {
 	return min(base.Seq(d.applied.Load()), max(limit, d.Visible()))
 }

@@ -66,6 +66,9 @@ const (
 
 	// A node of release 0.3.0 ignores this, and never sets it.
 	OpensNothing // the statement is a CALL that has failed, and would have left no transaction open anyway
+
+	// This needs version.Release040.
+	MomentIsAge // State.Moment is how many microseconds ago the client asked for a snapshot of no database, so that clocks need not agree
 )
 
 // Has reports whether flag is set.

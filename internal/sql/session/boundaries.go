@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -123,10 +124,13 @@ func (b *boundaries) releaseTables() {
 	b.locks.ReleaseTables()
 }
 
-// takeSnapshot begins the transaction now, on the current database or else that of the account's feed, if there is one.
+// takeSnapshot begins the transaction now, on the current database or else that of the account's feed. With neither, it notes the time.
 func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 	d, err := b.tx.open(ctx, b.snapshotDatabase())
 	if sql.ErrDatabaseNotFound.Is(err) {
+		if !b.dumping() { // whose moment is that of its first database
+			b.tx.askedAt = time.Now()
+		}
 		return nil
 	} else if err != nil {
 		return err

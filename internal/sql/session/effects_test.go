@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
+	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
 // rehearsedSession returns a session that runs every statement again wherever it believes that to be safe.
@@ -135,5 +136,22 @@ func TestAnInterruptedCallIsUndoneAsAWhole(t *testing.T) {
 	}
 	if got := firstRow(run("commit", "select count(*) from t")); got != "0" {
 		t.Errorf("%s rows were committed", got)
+	}
+}
+
+func TestACallThatHasCommittedIsNotToldThatItChangedNothing(t *testing.T) {
+	e := sqltest.NewEngine(t)
+	watch := runnerOn(t, rootSession(t, e))
+	watch("create database d", "use d", "create table t (id int)", "create procedure p() begin insert into t values (1); do sleep(600); end")
+	for i, cause := range []error{workmem.ErrExhausted, sqlerr.OutOfResources.New("evicted"), sqlerr.Suspended.New("suspended")} {
+		s, reply := rootSession(t, e), make(chan string)
+		go func() { reply <- replyTo(s, "call d.p()") }()
+		for firstRow(watch("select count(*) from t")) == fmt.Sprint(i) {
+			time.Sleep(time.Millisecond)
+		}
+		s.InterruptFor(cause)
+		if got := <-reply; got != "error 50002" {
+			t.Errorf("after %v, got %s", cause, got)
+		}
 	}
 }

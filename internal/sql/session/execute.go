@@ -74,9 +74,6 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 		result, err = s.attempt(ctx, req, stream)
 		return err
 	})
-	if s.run.Has(rerun.Committed) && claimsNoEffect(err) {
-		err = partlyCommitted("was", err)
-	}
 	if !s.tx.begun() {
 		s.tx.abortUnbegun()
 	}

@@ -7,3 +7,6 @@ func (s *Session) CutLink() { s.router.remote.link.Close() }
 
 // SetHotRows changes Config.HotRows, while no statement is running.
 func (e *Engine) SetHotRows(level hotrows.Level) { e.hotRows = level }
+
+// InterruptFor ends the running statement as the node does when it needs something back.
+func (s *Session) InterruptFor(cause error) { s.process.Interrupt(cause) }

@@ -37,7 +37,7 @@ func (s *Session) runAsWrite(ctx context.Context, req *request, sent *parse.Stat
 	return s.runGuarded(ctx, req, stream)
 }
 
-// RanAsWrite reports whether the last statement was a write though its syntax does not say so.
+// RanAsWrite reports whether the last statement may have written, whether or not its syntax says so.
 func (s *Session) RanAsWrite() bool { return s.ranAsWrite }
 
 // admitWriter comes before a plan that calls a function which may write.

@@ -138,6 +138,15 @@ func (r *router) mayCommit(req *request) bool {
 	return !req.Describe && s.prepared.named(req.Statement).Is(traits)
 }
 
+// abort ends the transaction, wherever it is.
+func (r *router) abort(cause error) {
+	if r.inRemoteTransaction() {
+		r.loseLink(cause, rerun.Facts{})
+	}
+	r.local.tx.abort()
+	r.noteLocalChange()
+}
+
 // loseLink returns what to do about a request that will never be answered. The caller
 // says what it knows of the request, and loseLink adds what it knows of the session.
 func (r *router) loseLink(cause error, lost rerun.Facts) error {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
@@ -64,15 +66,16 @@ type bareTransaction struct {
 
 	showedProvisional bool
 	moment            base.Timestamp
+	askedAt           time.Time
 }
 
 func (tx *txnManager) bare() bareTransaction {
-	return bareTransaction{tx.mode, tx.next, tx.schemas, tx.savepoints, tx.showedProvisional, tx.moment}
+	return bareTransaction{tx.mode, tx.next, tx.schemas, tx.savepoints, tx.showedProvisional, tx.moment, tx.askedAt}
 }
 
 // resume follows abort. A replay would not set the savepoints again, so any of them disables replay.
 func (tx *txnManager) resume(b bareTransaction) {
-	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, schemasUnlogged: len(b.schemas) > 0, showedProvisional: b.showedProvisional, moment: b.moment}, b.next
+	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, schemasUnlogged: len(b.schemas) > 0, showedProvisional: b.showedProvisional, moment: b.moment, askedAt: b.askedAt}, b.next
 	for _, p := range b.savepoints {
 		tx.savepoints, tx.log.lost = append(tx.savepoints, &savepoint{name: p.name}), true
 	}

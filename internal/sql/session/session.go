@@ -257,7 +257,7 @@ func (s *Session) Use(name string) error {
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
 	req.time = s.engine.now()
 	s.held.begin(req)
-	s.ranAsWrite, s.callOpensNothing = false, false
+	s.ranAsWrite, s.callOpensNothing = s.prepared.named(req.Statement).Is(parse.Writes|parse.Calls), false
 	ctx := s.process.BeginStatement(s.prepared.named(req.Statement), s.GetCurrentDatabase())
 	defer func() { s.process.EndStatement(s.GetCurrentDatabase()) }()
 	if s.conn.Overtaken != nil && s.conn.Overtaken() {
@@ -323,16 +323,26 @@ func (s *Session) runAnywhere(ctx context.Context, req *request, stream func(*Re
 	if ctx.Err() != nil && sqlerr.Interrupted.Is(err) {
 		err = context.Cause(ctx)
 	}
-	if sqlerr.Interrupted.Is(err) && s.tx.lastCommit != before && !req.Created {
-		err = sqlerr.Interrupted.New("%s, but what it had committed stays committed, such as the transaction before it", sqlerr.Translate(err).Message)
-	}
-	failed := !goesOn(err) && (sqlerr.EndsTransaction(err) || err != nil && req.Created) && !sqlerr.UnknownOutcome.Is(err)
-	if failed && (s.tx.lastCommit != before || req.Created) {
-		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
-		// given its collation. To run that again would do it twice.
-		err = partlyCommitted("was", err)
+	if err != nil && !goesOn(err) && (s.tx.lastCommit != before || req.Created) {
+		return nil, s.admitCommit(req, err)
 	}
 	return result, err
+}
+
+// admitCommit returns the error of a request that has committed something. A procedure said COMMIT, DDL committed
+// what preceded it, or a database was made but not given its collation. To run that again would do it twice.
+func (s *Session) admitCommit(req *request, err error) error {
+	switch {
+	case sqlerr.UnknownOutcome.Is(err):
+	case sqlerr.EndsTransaction(err), req.Created:
+		return partlyCommitted("was", err)
+	case sqlerr.Interrupted.Is(err):
+		return sqlerr.Interrupted.New("%s, but what it had committed stays committed, such as the transaction before it", sqlerr.Translate(err).Message)
+	case s.IsCall(req.Statement) && (claimsNoEffect(err) || sqlerr.Suspended.Is(err)):
+		s.router.abort(err)
+		return partlyCommitted("was", err)
+	}
+	return err
 }
 
 // Warn implements sql.Session.

@@ -2,7 +2,10 @@ package session
 
 import (
 	"slices"
+	"time"
 
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 )
@@ -19,6 +22,9 @@ func (s *Session) export() forward.State {
 		Moment:   tx.snapshotMoment(),
 		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
+	}
+	if !tx.askedAt.IsZero() && s.engine.system.Last().ClusterVersion() >= version.Release040 {
+		state.Flags, state.Moment = state.Flags|forward.MomentIsAge, base.Timestamp(time.Since(tx.askedAt).Microseconds())
 	}
 	state.SetGlobalLocks(s.locks.Global())
 	for i := 0; i < len(tx.savepoints) && tx.main == nil; i++ {
@@ -37,6 +43,9 @@ func (s *Session) adopt(state *forward.State) error {
 	has := state.Flags.Has
 	s.locks.Borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
 	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas, showedProvisional: has(forward.Provisional), moment: state.Moment}
+	if has(forward.MomentIsAge) {
+		bare.moment, bare.askedAt = 0, time.Now().Add(-time.Duration(state.Moment)*time.Microsecond)
+	}
 	for _, name := range state.Savepoints {
 		bare.savepoints = append(bare.savepoints, &savepoint{name: name})
 	}

@@ -1,7 +1,6 @@
 package wire_test
 
 import (
-	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,7 +19,7 @@ func TestAQueryThatTurnsOutToWriteRunsOnceBehindHeldReplies(t *testing.T) {
 	root.expect("(3)", "select v from t where id = 1")
 }
 
-func TestACursorThatFailsAfterAWriteDoesNotDenyIt(t *testing.T) {
+func TestAWriteOpensNoCursor(t *testing.T) {
 	r, root := withTable(t, wire.Config{})
 	root.must(bumpFunction)
 	folders, _ := filepath.Glob(filepath.Dir(t.TempDir()) + "/*")
@@ -32,11 +31,12 @@ func TestACursorThatFailsAfterAWriteDoesNotDenyIt(t *testing.T) {
 		}
 	}
 	c := r.dialRaw()
-	for item, want := range map[string]uint16{"1": 1041, "bump()": 1105} {
-		reply := c.command(comExecute + c.prepare("select repeat('x', 20000), "+item) + withCursor)
-		if len(reply) < 3 || binary.LittleEndian.Uint16(reply[1:]) != want {
-			t.Errorf("with %s: %q", item, reply)
+	c.expectReply(1041, comExecute+c.prepare("select repeat('x', 20000)")+withCursor)
+	for _, write := range []string{"select repeat('x', 20000 * bump())", "delete from t where id = 2 returning repeat('x', 20000)"} {
+		c.write(0, []byte(comExecute+c.prepare(write)+withCursor))
+		if packets, _ := c.readRows(); len(packets) != 3 || len(packets[2]) < 20000 {
+			t.Errorf("%s gave %.40q", write, packets)
 		}
 	}
-	root.expect("(11)", "select v from t where id = 1")
+	root.expect("(11)", "select v from t")
 }

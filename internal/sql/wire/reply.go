@@ -52,11 +52,7 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) er
 	} else if err != nil {
 		return sqlerr.Translate(err)
 	}
-	err = c.sendResult(result, s.ReportedWarnings())
-	if err != nil && r.cursor != 0 && (st.Is(parse.Writes) || s.RanAsWrite()) { // the cursor's own error would say that nothing has changed
-		return sqlerr.Failed.New("The statement has had its effect, but error %d kept its rows from the cursor", sqlerr.Translate(err).Num)
-	}
-	return err
+	return c.sendResult(result, s.ReportedWarnings())
 }
 
 func (c *client) streamBatch(batch *session.Result) error {
@@ -69,6 +65,9 @@ func (c *client) streamBatch(batch *session.Result) error {
 // sendBatch sends some rows of a result set, or keeps them in a cursor.
 func (c *client) sendBatch(batch *sqltypes.Result) error {
 	r := &c.reply
+	if r.cursor != 0 && c.session.Load().RanAsWrite() { // a cursor can fail, and by now the write may have committed
+		r.cursor = 0
+	}
 	if r.cursor != 0 {
 		return c.addToCursor(r.cursor, batch)
 	} else if !r.inSet {
