@@ -81,7 +81,7 @@ three places that ask the log whether the database has stopped. Instead the cont
 
 - **Known bugs** took any failure for the bug, even `create tabel`. Each case now quotes what its final assertion reports. An error of a special type would have meant rewriting the assertions of every package's helpers.
 - **`blocks`** in the SQL scenarios means no answer in 100 ms. Of 40 such lines, 23 wait in a lock's queue, and now prove that. The others sleep, or wait for a named lock or for a leader's commit, and no counter shows those.
-  Holding each for a second more failed two scenarios of pipelining, for a reason that was not traced. A stall of a second might do the same.
+  Holding each for a second more [failed two scenarios](bugs/two-scenarios-failed-if-held-for-a-second.md).
 - **Many clears** were allowed 20 s, in which a planted quadratic search passed. They now may cost 10 times their control; they cost 1.5 to 2.3 times, and the planted search 75. The first limit, 50, let it through once.
 - **The stopping node** still stages its case with a sleep of 1 s. The plan was to wait until a probe with a short store timeout was refused, but the probe never got that error.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/session"
@@ -95,16 +96,81 @@ func TestForwardedRepliesToATransactionThatIsSentAhead(t *testing.T) {
 type stuckLog struct {
 	objstore.Bucket
 	latest, stuck atomic.Value // the directories of tenants' logs
+
+	mu         sync.Mutex
+	unanswered map[base.Slot]base.Seq // the last record of each segment
 }
 
 func (b *stuckLog) Create(ctx context.Context, name string, data []byte) error {
 	if directory := path.Dir(name); directory == b.stuck.Load() && strings.HasPrefix(string(data), "VSEG") {
-		<-ctx.Done()
-		return ctx.Err()
+		return b.leaveUnanswered(ctx, data)
 	} else if strings.Contains(name, "/log/") && !strings.HasPrefix(name, base.SystemDatabase.String()) {
 		b.latest.Store(directory)
 	}
 	return b.Bucket.Create(ctx, name, data)
+}
+
+func (b *stuckLog) leaveUnanswered(ctx context.Context, data []byte) error {
+	segment, err := wal.DecodeSegment(data)
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	b.unanswered[segment.Slot] = segment.Last()
+	b.mu.Unlock()
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// stick leaves the log that was written last unanswered from now on.
+func (b *stuckLog) stick() {
+	b.unanswered = map[base.Slot]base.Seq{}
+	b.stuck.Store(b.latest.Load())
+}
+
+// sent returns the last record that has reached the stuck log, and in how many slots. Only such a record's outcome is unknown.
+func (b *stuckLog) sent() (last base.Seq, slots int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, seq := range b.unanswered {
+		last = max(last, seq)
+	}
+	return last, len(b.unanswered)
+}
+
+func (b *stuckLog) has(seq base.Seq) bool {
+	last, _ := b.sent()
+	return last >= seq
+}
+
+// Once the log's window is full, a record is appended but not sent. It is then known to be lost, and its statement runs again.
+func TestOnlyACommitThatWasNeverSentRunsAgainAfterACrash(t *testing.T) {
+	const window = 32
+	bucket := &stuckLog{Bucket: simstore.NewMemory()}
+	r := startOnBucket(t, bucket, wire.Config{})
+	r.dial("root@/").must("create database d", "create table d.t (id int primary key)")
+	for id, m := range r.node.All() {
+		if id == base.SystemDatabase {
+			continue
+		}
+		bucket.stick()
+		var clients sync.WaitGroup
+		last := m.DB().Visible()
+		insert := func(want string, id base.Seq) {
+			c, before := r.dial("root@/d"), m.Stats().Commits
+			clients.Go(func() { c.expect(want, fmt.Sprintf("insert into t values (%d)", id)) })
+			eventually(t, "it has appended", func() bool { return m.Stats().Commits > before })
+		}
+		for slots := 0; slots < window; _, slots = bucket.sent() {
+			last++
+			insert("error 50002", last)
+			eventually(t, "it has been sent", func() bool { return bucket.has(last) })
+		}
+		insert("ok", 0)
+		r.node.Abort(id)
+		clients.Wait()
+	}
+	startOnBucket(t, bucket, wire.Config{}).dial("root@/d").expect("(0)", "select id from t")
 }
 
 // The held replies show another's commit, which a crash then undoes.
@@ -116,21 +182,21 @@ func TestHeldRepliesAreReplacedIfTheEndOfTheirTransactionFails(t *testing.T) {
 		other := r.dial("root@/").must("create database d", "use d", "create table t (id int primary key, n int)", "insert into t values (1, 0)")
 		c := r.dialRaw()
 		c.expectAhead("ok ok", "set @n = 7", "begin")
-		bucket.stuck.Store(bucket.latest.Load())
+		bucket.stick()
 		for id, m := range r.node.All() {
 			if id == base.SystemDatabase {
 				continue
 			}
-			before := m.Stats().Commits
+			before := m.DB().Visible()
 			var others sync.WaitGroup
 			others.Go(func() { other.expect("error 50002", add) })
-			eventually(t, "the other has appended", func() bool { return m.Stats().Commits > before })
+			eventually(t, "the other's commit has been sent", func() bool { return bucket.has(before + 1) })
 			queries := []string{"select @n := n from t where id = 1 for update", add, end}
 			c.Write(queryPackets(queries...))
 			watcher := r.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{ID: 1000})
 			eventually(t, "the transaction is at its end", func() bool {
 				if end == "commit" {
-					return m.Stats().Commits > before+1
+					return bucket.has(before + 2)
 				}
 				list, err := watcher.Query("show processlist")
 				return err == nil && strings.Contains(fmt.Sprint(list.Rows), end)
