@@ -36,6 +36,10 @@ func startOldMySQL(t *testing.T, flags ...string) oldServer {
 }
 
 func startOldMariaDB(t *testing.T, flags ...string) oldServer {
+	return startOldMariaDBIn(t, "XXX-3", flags...)
+}
+
+func startOldMariaDBIn(t *testing.T, zone string, flags ...string) oldServer {
 	need(t, "mariadbd", "mariadb-install-db")
 	address, dir := clustertest.FreeAddress(t), t.TempDir()
 	at := toolsAt(t, address)
@@ -45,7 +49,7 @@ func startOldMariaDB(t *testing.T, flags ...string) oldServer {
 	}
 	process := exec.CommandContext(t.Context(), "mariadbd", slices.Concat(common, []string{"--socket=s", "--bind-address=" + at.host, "--port=" + at.port,
 		"--log-bin=binlog", "--binlog-format=ROW", "--character-set-server=utf8mb4"}, flags)...)
-	process.Env = append(os.Environ(), "TZ=XXX-3")
+	process.Env = append(os.Environ(), "TZ="+zone)
 	must(t, process.Start())
 	t.Cleanup(func() { process.Wait() })
 	old := oldServer{clustertest.Connect(t, address, ""), address, true, nil}
@@ -436,13 +440,14 @@ func TestMovingInStopsBeforeAGap(t *testing.T) {
 			{"XA START 'x'; UPDATE t SET n = 3; XA END 'x'; XA PREPARE 'x'; XA ROLLBACK 'x'", "XA"},
 			{"CREATE DATABASE far; RENAME TABLE t TO far.t", "spans two databases"},
 			{"CREATE DATABASE past; CREATE TABLE past.t LIKE t; ALTER TABLE past.t PARTITION BY HASH (id); ALTER TABLE past.t EXCHANGE PARTITION p0 WITH TABLE t", "spans two databases"},
+			{"CREATE DATABASE archive; USE archive; CREATE TABLE t (id INT); CREATE VIEW $DB.v AS SELECT id FROM t", "spans two databases"},
 			{"CREATE TABLE u (p POINT NOT NULL, SPATIAL KEY (p))", "SPATIAL"},
 			{"SET sql_log_bin = 0; INSERT INTO t (id) VALUES (2); SET sql_log_bin = 1; FLUSH BINARY LOGS; CREATE TABLE u (id INT); DELETE FROM t", "lacks a row"},
 		} {
 			m := newMoving(t, old, node, fmt.Sprint("shop", i))
 			m.inSession("CREATE TABLE t (id INT PRIMARY KEY, n INT, doc JSON); INSERT INTO t VALUES (1, 1, JSON_ARRAY(1, REPEAT('x', 99)))")
 			m.copyThenStop()
-			m.inSession("UPDATE t SET n = 2; " + c.statements)
+			m.inSession("UPDATE t SET n = 2; " + strings.ReplaceAll(c.statements, "$DB", m.oldName))
 			m.start("--follow").expect(1, `after binlog\.\d+:\d+`, c.says)
 			if n := rowsInOrder(t, m.target, "SELECT n FROM t"); n[0][0] != "2" {
 				t.Errorf("%s: Varve has %v, and not all that came before", c.statements, n)

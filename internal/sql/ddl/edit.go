@@ -28,12 +28,13 @@ type edit struct {
 	// declared has the columns that the statement defines. Their expressions use the new
 	// names of other columns, and are bound once every column is in its place.
 	declared map[row.ColumnID]*parse.ColumnClause
-	claimed  []row.ColumnID // by MODIFY, CHANGE and RENAME
-	neutral  *sql.Context   // made on first use
+	claimed  []row.ColumnID          // by MODIFY, CHANGE and RENAME
+	unnamed  map[string]unnamedIndex // by their names so far
+	neutral  *sql.Context            // made on first use
 }
 
 func (r *runner) newEdit(d *storage.Database, from, to *catalog.Table) *edit {
-	return &edit{runner: r, Alteration: storage.Alteration{To: to}, db: d, from: from, declared: map[row.ColumnID]*parse.ColumnClause{}}
+	return &edit{runner: r, Alteration: storage.Alteration{To: to}, db: d, from: from, declared: map[row.ColumnID]*parse.ColumnClause{}, unnamed: map[string]unnamedIndex{}}
 }
 
 // apply takes the clauses in MySQL's order, not in the statement's. What is dropped, changed
@@ -63,6 +64,7 @@ func (e *edit) apply(clauses []parse.Clause) {
 		e.switchPart(clause)
 	}
 	e.defineForeignKeys(only[*parse.ForeignKeyClause](clauses))
+	e.nameIndexes(clauses)
 	e.checkColumns()
 	e.checkIndexes()
 }

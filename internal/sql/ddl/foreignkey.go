@@ -83,13 +83,27 @@ func (e *edit) addForeignKey(clause *parse.ForeignKeyClause) {
 		e.addPart(&ix, parse.KeyPart{Column: column})
 		key.Columns = append(key.Columns, e.column(column).Name)
 	}
-	if indexOn(e.To, key.Columns) == nil {
-		ix.Name = checkIndexName(cmp.Or(clause.Name, clause.Index, e.freeIndexName(key.Columns[0], nil)))
-		e.addIndex(ix)
-	}
+	e.addImplicitIndex(clause, ix)
 	e.To.ForeignKeys = append(e.To.ForeignKeys, key)
 	if e.checksForeignKeys() {
 		e.NewForeignKeys = append(e.NewForeignKeys, key.Name)
+	}
+}
+
+// addImplicitIndex adds none if an index begins with the key's columns. As in MySQL, that of another such key takes the new one's name.
+func (e *edit) addImplicitIndex(clause *parse.ForeignKeyClause, ix catalog.Index) {
+	name := func() string {
+		return e.indexName(clause, cmp.Or(clause.Name, clause.Index), e.withID(ix.Parts[0].Column).Name, nil)
+	}
+	same := func(a, b catalog.Part) bool { return a.Column == b.Column && a.Prefix == 0 }
+	i := slices.IndexFunc(e.To.Indexes, func(old catalog.Index) bool {
+		return old.IsOrdinary() && len(old.Parts) >= len(ix.Parts) && slices.EqualFunc(old.Parts[:len(ix.Parts)], ix.Parts, same)
+	})
+	if i < 0 {
+		ix.Name = name()
+		e.addIndex(ix)
+	} else if old := &e.To.Indexes[i]; old.Implicit && len(old.Parts) == len(ix.Parts) {
+		old.Name = name()
 	}
 }
 

@@ -137,7 +137,7 @@ func (e *edit) addIndexes(clauses []*parse.IndexClause) {
 			ix.FullText = fulltext.Version
 		}
 		if !clause.Primary {
-			ix.Name = checkIndexName(cmp.Or(clause.Name, e.freeIndexName(e.stemOf(clause.Parts[0]), clauses)))
+			ix.Name = e.indexName(clause, clause.Name, e.stemOf(clause.Parts), clauses)
 		}
 		ix.Comment = checkComment(errLongIndexComment, ix.Name, clause.Comment, 1024)
 		for _, part := range clause.Parts {
@@ -156,11 +156,50 @@ func (e *edit) addIndexes(clauses []*parse.IndexClause) {
 	}
 }
 
-func (e *edit) stemOf(first parse.KeyPart) string {
-	if i := e.find(parse.ColumnObject, first.Column); i >= 0 {
+func (e *edit) stemOf(parts []parse.KeyPart) string {
+	if i := e.find(parse.ColumnObject, parts[0].Column); i >= 0 && !slices.ContainsFunc(parts, func(p parse.KeyPart) bool { return p.Expr != nil }) {
 		return e.To.Columns[i].Name
 	}
 	return "functional_index"
+}
+
+// unnamedIndex is one that a clause has made with no name.
+type unnamedIndex struct {
+	clause parse.Clause
+	stem   string
+}
+
+// indexName returns the given name, or else one that serves until nameIndexes.
+func (e *edit) indexName(clause parse.Clause, given, stem string, reserved []*parse.IndexClause) string {
+	named := checkIndexName(cmp.Or(given, e.freeIndexName(stem, reserved)))
+	delete(e.unnamed, named)
+	if given == "" {
+		e.unnamed[named] = unnamedIndex{clause, stem}
+	}
+	return named
+}
+
+// nameIndexes goes by the order of the clauses, as MySQL does, once the indexes that were superseded have given up their names.
+func (e *edit) nameIndexes(clauses []parse.Clause) {
+	made, stems := map[parse.Clause]*catalog.Index{}, map[parse.Clause]string{}
+	for i := range e.To.Indexes {
+		ix := &e.To.Indexes[i]
+		if by, unnamed := e.unnamed[ix.Name]; unnamed {
+			made[by.clause], stems[by.clause], ix.Name = ix, by.stem, ""
+		}
+	}
+	for _, clause := range clauses {
+		ix := made[clause]
+		if ix == nil {
+			continue
+		}
+		ix.Name = e.freeIndexName(stems[clause], nil)
+		for at, p := range ix.Parts {
+			if c := e.withID(p.Column); c.ForIndex {
+				c.Name = hiddenName(ix.Name, at)
+			}
+		}
+	}
 }
 
 func (e *edit) addIndex(ix catalog.Index) {

@@ -50,6 +50,7 @@ type imageWriter struct {
 	sink       plan.Writer            // the tableWriter, or a chunk of the first copy
 	logged     []int                  // the ordinals of the columns that an image has
 	candidates map[rowDigest][][]byte // see findByScan
+	unchecked  []*reference           // the keys to its parents
 }
 
 func (d *Database) newApplier(ctx *sql.Context, tx *txn.Txn, changes []inbound.Change, heldBytes int64) (*applier, error) {
@@ -126,7 +127,7 @@ func (a *applier) newWriter(key imageWriterKey) (*imageWriter, error) {
 	if w.tableWriter, err = t.newWriter(a.env); err != nil {
 		return nil, err
 	}
-	w.parents = nil
+	w.unchecked, w.parents = w.parents, nil
 	if !key.cascades { // the source has looked for the parents
 		w.children = nil
 	}
@@ -166,11 +167,28 @@ func (a *applier) apply(w *imageWriter, c plan.Change) error {
 	case err != nil:
 		return err
 	case old.Values == nil:
+		if gone, err := w.hasLostParent(c.Old); err != nil || gone && c.New == nil {
+			return err
+		}
 		return errRowNotFound.New("Table '%s' lacks a row that the source has changed", w.def.Name)
 	case c.New == nil:
 		return w.sink.Delete(old)
 	}
 	return w.sink.Update(old, c.New)
+}
+
+// hasLostParent reports whether a cascade would have deleted a row. A DELETE that names both tables logs the row even so, after its parent.
+func (w *imageWriter) hasLostParent(image sql.Row) (bool, error) {
+	for _, ref := range w.unchecked {
+		if ref.OnDelete != cascadeAction || !ref.applies(w.ctx, image, nil) {
+			continue
+		} else if err := w.resolve(ref, true); err != nil {
+			return false, err
+		} else if found, err := w.hasMatch(ref, image); err != nil || !found {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // prefetch passes over a row that has no valid key. The write itself will say what is wrong with it.

@@ -18,6 +18,7 @@ import (
 type comparison struct {
 	Since  inbound.Position
 	Tables map[string]*tableComparison // by their names in lower case
+	Beats  int                         `json:",omitempty"` // see follower.beat
 }
 
 type tableComparison struct {
@@ -66,7 +67,7 @@ func (m *Move) resumeComparing(ctx context.Context, status inbound.Status) (_ *c
 		}
 	}
 	if !usable || err != nil {
-		c.done = comparison{status.Position, map[string]*tableComparison{}}
+		c.done = comparison{Since: status.Position, Tables: map[string]*tableComparison{}}
 	} else if status.Position.Before(c.done.Since) {
 		c.done.Since = status.Position
 	}

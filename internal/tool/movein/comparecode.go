@@ -75,7 +75,7 @@ func codeFacts(o object, database string) (facts, error) {
 	if err != nil {
 		return nil, err
 	}
-	normalized := func(text string) string { return object{create: text, settings: o.settings}.lexed().normalized() }
+	normalized := func(text string) string { return o.lex(text).normalized() }
 	parts := st.Parts()
 	all := facts{"its text": normalized(parts.Body), "the list of its parameters": normalized(parts.Parameters), "its collation": o.collation, definer: st.Header().User}
 	switch ddl := st.AST.(*sqlparser.DDL); {

@@ -18,6 +18,9 @@ const plainIndex = "an index"
 
 // A table that was copied has the source's expressions. One that came by the log has them as they were typed, and the source is asked to reword those.
 func (m *Move) compareTables(ctx context.Context, p *counterparts, theirTable, ourTable *table) (err error) {
+	if theirTable == nil || ourTable == nil { // then only their texts are compared
+		theirTable, ourTable = &table{}, &table{}
+	}
 	reworded := func(expression statement) (text string) {
 		if err == nil {
 			text, err = m.source.reword(ctx, p.theirs.name, expression)
@@ -232,7 +235,7 @@ func (r tableReader) readKey(key statement) {
 		}
 	}
 	phrase, options := fmt.Sprintf("%s on %s (%s)", kind, r.name, strings.Join(parts, ",")), key.after(")")
-	if options.find("invisible", "ignored") < len(options.tokens) {
+	if options.has("invisible", "ignored") {
 		phrase += " that is invisible"
 	}
 	r.facts[phrase], r.indexes[phrase] = "", append(r.indexes[phrase], key.at(key.find("(")-1).Text)

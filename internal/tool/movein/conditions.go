@@ -37,15 +37,8 @@ func (s statement) conditional() *conditional {
 	default:
 		return nil
 	}
-	for i, depth := first, 0; i < len(s.tokens); i++ {
-		if s.at(i).Is("(") {
-			depth++
-		} else if s.at(i).Is(")") {
-			depth--
-		}
-		if i >= first && (i == len(s.tokens)-1 || depth == 0 && s.at(i+1).Is(",")) {
-			c.clauses, first = append(c.clauses, s.clause(first, i)), i+2
-		}
+	for _, part := range s.from(first).list() {
+		c.clauses, first = append(c.clauses, s.clause(first, first+len(part.tokens)-1)), first+len(part.tokens)+1
 	}
 	if !slices.ContainsFunc(c.clauses, func(c clause) bool { return c.kind != "" }) {
 		return nil
@@ -72,9 +65,9 @@ func (s statement) clause(first, last int) clause {
 	return clause{s.text[start:s.at(i).Start] + s.text[name.Start:end], kind, name.Value(), s.at(i + 1).Is("exists")}
 }
 
-// settle gives a definition the clauses that apply, once all DDL before it has. It leaves no text if none does.
+// settle rewords what MariaDB's DDL does by what a table has, once all DDL before it has run.
 func (f *follower) settle(ctx context.Context, def *definition) error {
-	if def == nil || def.conditional == nil {
+	if def == nil || !f.source.isMariaDB() {
 		return nil
 	}
 	for f.reachedSoFar().Before(f.defined) {
@@ -82,18 +75,30 @@ func (f *follower) settle(ctx context.Context, def *definition) error {
 			return err
 		}
 	}
+	if err := f.settleConditions(ctx, def); err != nil {
+		return err
+	}
+	return f.settleChecks(ctx, def)
+}
+
+// settleConditions gives a definition the clauses that apply. It leaves no text if none does.
+func (f *follower) settleConditions(ctx context.Context, def *definition) error {
+	all := def.lexed().conditional()
+	if all == nil {
+		return nil
+	}
 	const ofTable = " WHERE TABLE_SCHEMA = ? AND LOWER(TABLE_NAME) = BINARY LOWER(?)"
 	existing, err := f.target.texts(ctx, "SELECT 'column', COLUMN_NAME FROM information_schema.COLUMNS"+ofTable+
-		" UNION ALL SELECT 'index', INDEX_NAME FROM information_schema.STATISTICS"+ofTable, f.Database, def.table, f.Database, def.table)
+		" UNION ALL SELECT 'index', INDEX_NAME FROM information_schema.STATISTICS"+ofTable, f.Database, all.table, f.Database, all.table)
 	var kept []string
-	for _, c := range def.clauses {
+	for _, c := range all.clauses {
 		if c.mustExist == slices.ContainsFunc(existing, func(e []string) bool { return e[0] == c.kind && catalog.SameName(e[1], c.name) }) {
 			kept = append(kept, c.text)
 		}
 	}
 	def.Text = ""
 	if kept != nil {
-		def.Text = def.head + strings.Join(kept, ", ")
+		def.Text = all.head + strings.Join(kept, ", ")
 	}
 	return err
 }

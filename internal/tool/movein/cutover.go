@@ -3,10 +3,12 @@ package movein
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/inbound"
 )
 
@@ -76,7 +78,19 @@ func (s *source) checkReadOnly(ctx context.Context) error {
 	return ofSource(err)
 }
 
+// beat keeps changing the note, which tells an import that is waiting that the cutover is alive.
+func (f *follower) beat(ctx context.Context, note []byte) {
+	var done comparison
+	for err := json.Unmarshal(note, &done); err == nil && clock.Sleep(ctx, beatEvery) == nil; {
+		done.Beats++
+		note, err = json.Marshal(done)
+		_ = f.target.run(ctx, &inbound.Step{Verb: inbound.Note, Note: note}, forRows) // the cutover's own steps will meet whatever is wrong
+	}
+}
+
 func (f *follower) finish(ctx context.Context) error {
+	note, _ := json.Marshal(f.done)
+	go f.beat(ctx, note)
 	if err := f.compareRound(ctx, true); err != nil {
 		return err
 	}

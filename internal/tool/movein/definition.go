@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/go-mysql-org/go-mysql/replication"
 
 	"github.com/varvedb/varve/internal/base/codec"
@@ -21,9 +22,10 @@ import (
 type definition struct {
 	inbound.Definition
 	settings
-	*conditional
 	replaces string // the table of a CREATE OR REPLACE TABLE
 }
+
+func (d *definition) lexed() statement { return d.settings.lex(d.Text) }
 
 // statusVariables is what a query's event says of its session. The library leaves them undecoded.
 type statusVariables struct {
@@ -97,18 +99,42 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	}
 	def := &definition{settings: forTables}
 	def.Text, def.Original, def.Time = text, r.database, time.Unix(int64(h.Timestamp), 1000*int64(status.microseconds)).UTC()
-	if r.isMariaDB() {
-		lexed := func() statement {
-			return statement{def.Text, parse.LexQuoting(def.Text, status.sqlMode&ansiQuotes != 0), s.current, s.isOurs}
-		}
-		if s.at(1).Is("or") && s.at(3).Is("table") {
-			def.replaces, def.Text = s.nameAt(4).name, parse.Edits{{Start: s.at(1).Start, End: s.at(2).End()}: ""}.Apply(text)
-		}
-		def.Text = fromMariaDB(lexed())
-		def.conditional = lexed().conditional()
-	}
 	def.foreignKeyChecks = status.flags&noForeignKeyChecks == 0 && s.at(1).Is("table") // other code may have a definer who has no grants here yet
-	return def, ofSource(r.spellSettings(ctx, def, status))
+	if err := r.spellSettings(ctx, def, status); err != nil {
+		return nil, ofSource(err)
+	} else if !r.isOurs(s.current) && def.readsCurrentDatabase() {
+		return nil, errSpans(text)
+	}
+	if r.isMariaDB() {
+		if s.at(1).Is("or") && s.at(3).Is("table") {
+			def.replaces, def.Text = s.nameAt(4).name, parse.Edits{extentOf(s.at(1), s.at(2)): ""}.Apply(text)
+		}
+		def.Text = fromMariaDB(def.lexed())
+	} else if r.variables["version"] < "9" {
+		def.Text = fromMySQL8(def.lexed())
+	}
+	def.Text = castingTo(def.collation, def.lexed())
+	return def, nil
+}
+
+// readsCurrentDatabase reports whether it makes a view that names a table with no database. Only in a view does that mean the session's.
+func (d *definition) readsCurrentDatabase() bool {
+	st, err := parse.ParseOne(d.Text, sql.NewSqlModeFromString(d.sqlMode).ParserOptions())
+	if err != nil || st.Header().Object != parse.ViewObject { // Varve will say what is wrong with it
+		return false
+	}
+	defined, unqualified := []string{"dual"}, []string{}
+	parse.Inspect(st.AST, func(node any) {
+		switch node := node.(type) {
+		case sqlparser.CommonTableExpr:
+			defined = append(defined, node.As.String())
+		case sqlparser.AliasedTableExpr:
+			if table, ok := node.Expr.(sqlparser.TableName); ok && table.DbQualifier.IsEmpty() {
+				unqualified = append(unqualified, table.Name.String())
+			}
+		}
+	})
+	return slices.ContainsFunc(unqualified, func(name string) bool { return !slices.Contains(defined, name) })
 }
 
 // checkForeignWrite passes over a statement that has written rows only if it cannot have reached the database: by name, or through another's code.
@@ -146,9 +172,9 @@ func (s *source) inUTF8(ctx context.Context, text []byte, collation uint64) (str
 	return withBytesInHex(withIntroducedBytes(converted, string(text))), err
 }
 
-// spellSettings has the source turn its numbers into names, and its own time zone into an offset.
-func (s *source) spellSettings(ctx context.Context, def *definition, status statusVariables) error {
-	conn, err := s.pool.Conn(ctx)
+// spellSettings has the source turn its numbers into names.
+func (r *logReader) spellSettings(ctx context.Context, def *definition, status statusVariables) error {
+	conn, err := r.pool.Conn(ctx)
 	if err != nil {
 		return err
 	}
@@ -156,43 +182,12 @@ func (s *source) spellSettings(ctx context.Context, def *definition, status stat
 	if err := execute(ctx, conn, "SET sql_mode = "+strconv.FormatUint(status.sqlMode, 10)); err != nil {
 		return err
 	}
-	var offset int
-	err = conn.QueryRowContext(ctx, `SELECT @@sql_mode, COALESCE(MAX(COLLATION_NAME), ?), TIMESTAMPDIFF(SECOND, ?, CONVERT_TZ(?, '+00:00', 'SYSTEM'))
-		FROM information_schema.COLLATIONS WHERE ID = ?`, def.collation, def.Time, def.Time, status.connection).Scan(&def.sqlMode, &def.collation, &offset)
-	if status.timeZone == "SYSTEM" {
-		def.timeZone = def.Time.In(time.FixedZone("", offset)).Format("-07:00")
+	err = conn.QueryRowContext(ctx, "SELECT @@sql_mode, COALESCE(MAX(COLLATION_NAME), ?) FROM information_schema.COLLATIONS WHERE ID = ?",
+		def.collation, status.connection).Scan(&def.sqlMode, &def.collation)
+	if err == nil && status.timeZone == "SYSTEM" {
+		def.timeZone, err = r.systemZone(ctx)
 	} else if status.timeZone != "" {
 		def.timeZone = status.timeZone
 	}
 	return err
-}
-
-// fromMariaDB spells out the two things in a table's definition that mean something else in MySQL: JSON, and utf8mb4 with no collation.
-func fromMariaDB(s statement) string {
-	edits := parse.Edits{}
-	for i, t := range s.tokens {
-		before := s.at(i - 1)
-		switch {
-		case !s.at(1).Is("table", "database"):
-		case t.Is("json") && before.Kind <= parse.Name && s.beginsColumn(i-1):
-			edits[parse.Extent{Start: t.Start, End: t.End()}] = "LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin CHECK (json_valid(" + before.Text + "))"
-		case strings.EqualFold(t.Value(), "utf8mb4") && (before.Is("set", "charset") || before.Is("=") && s.at(i-2).Is("set", "charset")) && !s.collatesAfter(i):
-			edits[parse.Extent{Start: t.End(), End: t.End()}] = " COLLATE utf8mb4_general_ci"
-		}
-	}
-	return edits.Apply(s.text)
-}
-
-// beginsColumn reports whether a token is the name in the definition of a column.
-func (s statement) beginsColumn(i int) bool {
-	isKeyword := s.at(i).Is("add", "column", "modify", "change", "drop", "alter", "key", "index", "unique", "constraint", "exists", "not")
-	return !isKeyword && (s.at(i-1).Is("(", ",", "add", "column", "modify", "exists") || s.at(i-2).Is("change") || s.at(i-3).Is("change") && s.at(i-2).Is("column"))
-}
-
-// collatesAfter reports whether the rest of a token's clause chooses a collation.
-func (s statement) collatesAfter(i int) bool {
-	for i < len(s.tokens) && !s.at(i).Is(",", ")", "collate", "binary") {
-		i++
-	}
-	return s.at(i).Is("collate", "binary")
 }

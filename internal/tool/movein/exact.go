@@ -63,6 +63,8 @@ func (s *source) describe(ctx context.Context, o *object) error {
 		o.refusal = "the source shows a ? among the members of its result, which may stand for an emoji; have it return a VARCHAR"
 	} else if o.kind == "TABLE" {
 		err = s.spellMembers(ctx, o)
+	} else if s.isMariaDB() {
+		o.create = fromMariaDB(o.lexed())
 	}
 	if importer.CodeOf(err) == databaseDenied {
 		o.refusal, err = "the source shows a ? among the members of a column, which may stand for an emoji; to tell, "+s.login.User+" needs the privilege CREATE TEMPORARY TABLES", nil

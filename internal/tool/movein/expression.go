@@ -52,8 +52,6 @@ func constantIn(term statement) (value string, isConstant bool) {
 	}
 }
 
-func lexed(text string) statement { return statement{text: text, tokens: parse.Lex(text)} }
-
 var beyondASCII = regexp.MustCompile(`[^\x00-\x7f]|_U`)
 
 // printed returns Varve's text for an expression. Its strings are spelled in ASCII, so that no character set changes them.
@@ -71,7 +69,7 @@ func printed(e statement) statement {
 	if stored, err := ddl.Reprint(text); err == nil { // otherwise Varve cannot have it, and it will differ
 		text = stored
 	}
-	return lexed(text + array)
+	return forTables.lex(text + array)
 }
 
 func withoutIntroducers(e statement) string {
@@ -97,7 +95,7 @@ func (s *source) reword(ctx context.Context, table string, e statement) (string,
 	}
 	notes, err := textsOf(ctx, conn, "SHOW WARNINGS")
 	for _, note := range notes {
-		if selected := lexed(strings.ReplaceAll(note[2], s.qualified("t")+".", "")).after("select"); note[1] == rewritten && selected.find("as") < len(selected.tokens) {
+		if selected := forTables.lex(strings.ReplaceAll(note[2], s.qualified("t")+".", "")).after("select"); note[1] == rewritten && selected.has("as") {
 			return withoutIntroducers(selected.upTo(selected.find("as"))), nil
 		}
 	}

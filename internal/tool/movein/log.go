@@ -60,7 +60,8 @@ type logReader struct {
 	savepoints map[string]int // its parts before each; its beginning has no name
 	next       batch
 	ready      []*batch
-	isolated   bool // nothing outside the database is known to refer to it
+	zone       string // see systemZone
+	isolated   bool   // nothing outside the database is known to refer to it
 }
 
 func (s *source) readLog(from inbound.Position) (_ *logReader, err error) {

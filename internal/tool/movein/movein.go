@@ -146,10 +146,10 @@ func (m *Move) DryRun(ctx context.Context) (_ Problems, err error) {
 	if _, err := m.target.claim(ctx, m.source.identity(true)); err != nil {
 		return nil, err
 	}
-	_, problems, err := m.defineAndCheck(ctx)
+	objects, problems, err := m.defineAndCheck(ctx)
 	if err == nil && problems == nil {
 		var c schemata
-		c, _, err = m.compareSchemata(ctx)
+		c, err = m.compareDefinitions(ctx, objects, nil) // the source may have run DDL since
 		problems = c.differences
 	}
 	real := target{server: server{m.Database, m.target.pool, nil}}

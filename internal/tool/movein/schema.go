@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/sql/inbound"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/tool/importer"
 )
 
@@ -28,9 +27,7 @@ type object struct {
 	settings
 }
 
-func (o object) lexed() statement {
-	return statement{text: o.create, tokens: parse.LexQuoting(o.create, strings.Contains(o.sqlMode, "ANSI_QUOTES"))}
-}
+func (o object) lexed() statement { return o.lex(o.create) }
 
 func (o object) String() string { return strings.ToLower(o.kind) + " " + o.name }
 

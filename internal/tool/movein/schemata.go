@@ -1,7 +1,6 @@
 package movein
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -85,7 +84,7 @@ func (m *Move) compareDefinitions(ctx context.Context, theirs []object, theirTab
 			const phrase = "the database's collation"
 			p.difference = facts{phrase: p.ours.databaseCollation}.differenceFrom(facts{phrase: p.theirs.databaseCollation})
 		case "TABLE":
-			err = m.compareTables(ctx, p, cmp.Or(theirTables[name], &table{}), cmp.Or(ourTables[name], &table{}))
+			err = m.compareTables(ctx, p, theirTables[name], ourTables[name])
 		default:
 			err = m.compareCode(ctx, p)
 		}

@@ -90,7 +90,7 @@ func (s *source) endOfAll(ctx context.Context) (inbound.Position, error) {
 
 // isOfSchemaChange reports whether a query of the source may have failed because DDL has just run there.
 func isOfSchemaChange(err error) bool {
-	const unknownTable, noRoutine, noTrigger, definitionChanged = 1146, 1305, 1360, 1412
+	const unknownColumn, unknownTable, noRoutine, noTrigger, definitionChanged = 1054, 1146, 1305, 1360, 1412
 	code := importer.CodeOf(err)
-	return code == unknownTable || code == noRoutine || code == noTrigger || code == definitionChanged
+	return code == unknownColumn || code == unknownTable || code == noRoutine || code == noTrigger || code == definitionChanged
 }

@@ -150,5 +150,7 @@ func (s statement) ofObject(kind int) (string, error) {
 	case s.at(0).Is("drop"):
 		return "DROP " + s.at(kind).Text + " IF EXISTS " + strings.Join(own, ", "), nil
 	}
-	return "", fmt.Errorf("a statement spans two databases: %.200q", s.text)
+	return "", errSpans(s.text)
 }
+
+func errSpans(text string) error { return fmt.Errorf("a statement spans two databases: %.200q", text) }

@@ -55,7 +55,7 @@ func TestMariaDBsWordsAreSpelledOut(t *testing.T) {
 		"CREATE TABLE t (v TEXT) CHARSET=utf8mb4":                        "CREATE TABLE t (v TEXT) CHARSET=utf8mb4 COLLATE utf8mb4_general_ci",
 		"ALTER TABLE t CHARSET utf8mb4 COLLATE utf8mb4_bin":              "ALTER TABLE t CHARSET utf8mb4 COLLATE utf8mb4_bin",
 	} {
-		if got := fromMariaDB(statement{text: text, tokens: parse.Lex(text)}); got != want {
+		if got := fromMariaDB(forTables.lex(text)); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}

@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"database/sql"
@@ -27,7 +28,7 @@ var (
 // A cutover's name as an importer begins with cuttingOver. One that fails leaves the database to nobody.
 const cuttingOver, nobody = "cutover", "nobody"
 
-const statusEvery = 250 * time.Millisecond
+const statusEvery, beatEvery = 250 * time.Millisecond, time.Second
 
 // target is the database in Varve.
 type target struct {
@@ -36,6 +37,10 @@ type target struct {
 	importer string // the name and the number of its last claim to succeed, or ""
 	claims   int
 	created  bool // by this run
+
+	// A cutover whose note has not changed for so long is silent: it has been killed, paused or cut off. A claim fences it.
+	patience time.Duration
+	silent   string
 }
 
 func openTarget(connect func(map[string]string) (*sql.DB, error), database, command string) (*target, error) {
@@ -43,7 +48,7 @@ func openTarget(connect func(map[string]string) (*sql.DB, error), database, comm
 	if err != nil {
 		return nil, err
 	}
-	return &target{server: s, name: command + " " + rand.Text()}, nil
+	return &target{server: s, name: command + " " + rand.Text(), patience: 30 * beatEvery}, nil
 }
 
 func (t *target) status(ctx context.Context) (status inbound.Status, _ error) {
@@ -70,16 +75,22 @@ func (t *target) claimable(ctx context.Context) (inbound.Status, error) {
 			return t.status(ctx)
 		}
 	}
-	for err == nil && t.isReplaced(status) && strings.HasPrefix(status.Importer, cuttingOver) {
+	for heard := time.Now(); err == nil && t.isReplaced(status) && strings.HasPrefix(status.Importer, cuttingOver); {
+		last := status
 		if err = clock.Sleep(ctx, statusEvery); err == nil {
 			status, err = t.status(ctx)
+		}
+		if status.Importer != last.Importer || !bytes.Equal(status.Note, last.Note) {
+			heard = time.Now()
+		} else if time.Since(heard) > t.patience {
+			t.silent = status.Importer
 		}
 	}
 	return status, err
 }
 
 func (t *target) isReplaced(status inbound.Status) bool {
-	return t.importer != "" && status.Importer != nobody && !strings.HasPrefix(status.Importer, t.name)
+	return t.importer != "" && status.Importer != nobody && status.Importer != t.silent && !strings.HasPrefix(status.Importer, t.name)
 }
 
 // claim fences all earlier steps, and returns where they have left the database. A run takes the database from another only once.

@@ -9,6 +9,11 @@ import (
 
 // These take a statement apart by its parentheses and commas. Each part is a statement with some of the tokens, and the whole text.
 
+// lex is for a statement that is known to be about the database that is moving.
+func (with settings) lex(text string) statement {
+	return statement{text: text, tokens: parse.LexQuoting(text, strings.Contains(with.sqlMode, "ANSI_QUOTES")), isOurs: func(string) bool { return true }}
+}
+
 func (s statement) at(i int) parse.Token {
 	if i < 0 || i >= len(s.tokens) {
 		return parse.Token{Kind: parse.Symbol}
@@ -41,6 +46,8 @@ func (s statement) find(words ...string) int {
 	}
 	return len(s.tokens)
 }
+
+func (s statement) has(words ...string) bool { return s.find(words...) < len(s.tokens) }
 
 // after is empty if none of the words is found.
 func (s statement) after(words ...string) statement { return s.from(s.find(words...) + 1) }

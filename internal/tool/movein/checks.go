@@ -1,0 +1,83 @@
+package movein
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
+)
+
+// In MariaDB a column has a check of its own, which goes when the column is defined anew. Varve keeps those under names that it
+// makes up, as MySQL does. It tells them from the table's other checks because each of those is given the name that it has in MariaDB.
+
+var madeUpName = regexp.MustCompile(`_chk_\d+$`)
+
+// settleChecks has a CREATE TABLE or an ALTER TABLE do to the table's checks what it did in MariaDB.
+func (f *follower) settleChecks(ctx context.Context, def *definition) error {
+	s := def.lexed()
+	name, clauses := s.tableClauses()
+	table := object{kind: "TABLE", name: name}
+	if len(clauses) == 0 {
+		return nil
+	} else if s.at(0).Is("alter") {
+		if err := f.target.describe(ctx, &table); err != nil && !isOfSchemaChange(err) {
+			return err
+		}
+	}
+	edits, taken := parse.Edits{}, map[string]bool{}
+	for _, part := range slices.Concat(table.lexed().inside().list(), clauses) {
+		if constraint := part.after("constraint"); len(constraint.tokens) > 0 {
+			taken[catalog.Fold(constraint.at(constraint.skipCondition(0)).Value())] = !part.at(0).Is("drop")
+		}
+	}
+	for _, clause := range clauses {
+		for _, check := range ownChecks(table.lexed(), clause.replacedColumn()) {
+			edits[before(clause.at(0))] += "DROP CHECK " + check + ", "
+		}
+		if at := clause.find("check"); clause.at(at).Is("check") && (at == 0 || clause.at(at-1).Is("add", "constraint")) {
+			n := 1
+			for taken[fmt.Sprint("constraint_", n)] {
+				n++
+			}
+			taken[fmt.Sprint("constraint_", n)] = true
+			if !clause.has("constraint") {
+				edits[before(clause.at(at))] = "CONSTRAINT "
+			}
+			edits[before(clause.at(at))] += fmt.Sprintf("CONSTRAINT_%d ", n)
+		}
+	}
+	def.Text = edits.Apply(def.Text)
+	return nil
+}
+
+// replacedColumn returns the one that a clause drops or defines anew, or "".
+func (s statement) replacedColumn() string {
+	if !s.at(0).Is("modify", "change", "drop") || s.at(1).Is("index", "key", "primary", "foreign", "constraint", "partition") {
+		return ""
+	} else if s.at(1).Is("column") {
+		return s.at(2).Value()
+	}
+	return s.at(1).Value()
+}
+
+// ownChecks returns the names of a column's, in Varve's SHOW CREATE TABLE. Such a check cannot read a later column.
+func ownChecks(create statement, column string) (names []string) {
+	for _, check := range create.inside().list() {
+		if !check.at(2).Is("check") || !madeUpName.MatchString(check.at(1).Value()) {
+			continue
+		}
+		owner := ""
+		for _, c := range create.columns() {
+			if slices.ContainsFunc(check.inside().tokens, func(t parse.Token) bool { return t.Text == c.at(0).Text }) {
+				owner = c.at(0).Value()
+			}
+		}
+		if column != "" && catalog.SameName(owner, column) {
+			names = append(names, check.at(1).Text)
+		}
+	}
+	return names
+}
