@@ -89,17 +89,24 @@ func (c *client) run(ctx context.Context, s statement) answer {
 		return answer{text: "ok"}
 	}
 	text, err := c.send(ctx, s)
-	// Raising many rows may put one out of range and make another a duplicate, and either may be found first.
-	switch refusal, ok := errors.AsType[*mysql.MySQLError](err); {
-	case err == nil:
-	case !ok || int(refusal.Number) == sqlerr.Internal.Number:
-		text = "crashed"
-	case refusal.Number == 1062 && !strings.Contains(s.text, " + 1 where "):
-		text = "duplicate"
-	default:
-		text = "refused"
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		text = failureOf(s, refusal.Number)
+	} else if err != nil {
+		text = failureOf(s, 0)
 	}
 	return answer{text, err}
+}
+
+// failureOf returns the answer to a statement that has failed with an error's code, or with 0 if the server sent none.
+func failureOf(s statement, code uint16) string {
+	// Raising many rows may put one out of range and make another a duplicate, and either may be found first.
+	switch {
+	case code == 0 || int(code) == sqlerr.Internal.Number:
+		return "crashed"
+	case code == 1062 && !strings.Contains(s.text, " + 1 where "):
+		return "duplicate"
+	}
+	return "refused"
 }
 
 func (c *client) send(ctx context.Context, s statement) (_ string, err error) {

@@ -1,14 +1,12 @@
 package differential
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/lab/simstore"
 )
@@ -20,7 +18,8 @@ func TestSameWrites(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			compareWrites(t, seed, judge)
+			compareWrites(t, seed, judge, nil)
+			compareWrites(t, seed, judge, &drivers[seed%uint64(len(drivers))])
 		})
 	}
 }
@@ -76,7 +75,7 @@ func expand(random *rand.Rand, template string) string {
 	return choice.ReplaceAllStringFunc(template, func(mark string) string {
 		switch mark {
 		case "#":
-			return fmt.Sprint(1 + random.IntN(8))
+			return constant(fmt.Sprint(1 + random.IntN(8)))
 		case "@":
 			return pick(random, list("cascade|cascade|set null|restrict"))
 		}
@@ -84,21 +83,24 @@ func expand(random *rand.Rand, template string) string {
 	})
 }
 
-func compareWrites(t *testing.T, seed uint64, judge string) {
-	random, name := rand.New(rand.NewPCG(seed, 3)), fmt.Sprint("writes", seed)
-	ours, theirs := &client{name: "varve"}, &client{name: "mysql"}
-	ours.connect(t, startVarve(t, simstore.NewMemory()).address, "create database d", "use d")
-	theirs.connect(t, judge, "create database "+name, "use "+name)
-	defer ours.close()
-	defer theirs.close()
+// compareWrites sends the statements as text if the driver is nil.
+func compareWrites(t *testing.T, seed uint64, judge string, by *driver) {
+	random, name := rand.New(rand.NewPCG(seed, 3)), fmt.Sprint("writes", seed, "_", by != nil)
+	ours := newPreparer(t, startVarve(t, simstore.NewMemory()).address, "create database d", "use d")
+	theirs := newPreparer(t, judge, "create database "+name, "use "+name)
 	var sent []string
 	send := func(template string) {
-		text := expand(random, template)
+		text, d := expand(random, template), driver{name: "text"}
+		if by != nil {
+			d = *by
+		} else {
+			text = unmark.Replace(text)
+		}
 		sent = append(sent, text)
-		if got, want := ours.write(t, text), theirs.write(t, text); got != want {
-			t.Fatalf("%s;\n\n  varve: %s\nmysql: %s", strings.Join(sent, ";\n"), got, want)
+		if got, want := ours.write(t, d, text), theirs.write(t, d, text); got != want {
+			t.Fatalf("by %s:\n%s;\n\n  varve: %s\nmysql: %s", d.name, strings.Join(sent, ";\n"), got, want)
 		} else if strings.HasPrefix(want, "error 1048") { // or MySQL may remember the NULL, and refuse the next write
-			theirs.run(t.Context(), statement{text: "flush tables p"})
+			theirs.run(d, statement{text: "flush tables p"})
 		}
 	}
 	for _, template := range writeSchema {
@@ -113,23 +115,17 @@ func compareWrites(t *testing.T, seed uint64, judge string) {
 var sameErrors = map[uint16]uint16{1761: 1062, 1451: 1062, 1452: 1062}
 
 // write returns the reply to a statement, and the tables after it.
-func (c *client) write(t *testing.T, text string) string {
-	var report string
-	result, err := c.conn.ExecContext(t.Context(), text)
-	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
-		if same, ok := sameErrors[refusal.Number]; ok {
-			refusal.Number = same
-		}
-		report = fmt.Sprint("error ", refusal.Number)
-	} else if err != nil {
-		t.Fatal(err)
-	} else if !strings.HasPrefix(text, "select") {
-		affected, _ := result.RowsAffected()
-		id, _ := result.LastInsertId()
-		report = fmt.Sprintf("%d affected, id %d", affected, id)
+func (p *preparer) write(t *testing.T, d driver, text string) (report string) {
+	switch reply := p.run(d, statement{text: text, isWrite: !strings.HasPrefix(text, "select")}); {
+	case reply.code != 0:
+		report = fmt.Sprint("error ", cmp.Or(sameErrors[reply.code], reply.code))
+	case reply.err != nil:
+		t.Fatal(reply.err)
+	default:
+		report = fmt.Sprintf("%s, id %d", reply.text, reply.insertID)
 	}
 	for _, table := range list("p|c|d|tree|bag|log") {
-		report += fmt.Sprintf("\n\t%s: %s", table, c.run(t.Context(), statement{text: "select * from " + table, isQuery: true}).text)
+		report += fmt.Sprintf("\n\t%s: %s", table, p.run(d, query(false, "select * from %s", table)).text)
 	}
 	return report
 }

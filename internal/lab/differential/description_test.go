@@ -93,7 +93,7 @@ func TestPreparedStatementsAreDescribedAlike(t *testing.T) {
 		}
 		announced, err := s.Describe(st)
 		sent, failure := s.Query(q.text)
-		if err != nil || failure != nil || fmt.Sprint(announced) != fmt.Sprint(sent.Wire.Fields) {
+		if err != nil || failure != nil || fmt.Sprint(announced.Columns) != fmt.Sprint(sent.Wire.Fields) {
 			t.Errorf("%s: announced %v (%v), and sent %v (%v)", q.text, announced, err, sent, failure)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +40,10 @@ type trial struct {
 	ours    []*client
 	all     []*client
 	changes []string // all but the queries so far
+
+	// These have databases of their own, since a placeholder need not mean what a literal does. They are nil without MySQL.
+	driven preparers
+	driver driver
 }
 
 func newTrial(t *testing.T, seed uint64, judge string) *trial {
@@ -46,12 +51,14 @@ func newTrial(t *testing.T, seed uint64, judge string) *trial {
 	r.shape, r.constants = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 	r.ours = []*client{{name: "indexed"}, {name: "prepared", prepares: true}, {name: "bare", unindexed: true, bare: true}}
 	r.all = slices.Clone(r.ours)
-	r.start()
 	if judge != "" {
 		reference, name := &client{name: "mysql", unindexed: true}, fmt.Sprint("seed", seed)
 		reference.connect(t, judge, "create database "+name+" collate utf8mb4_0900_bin", "use "+name)
 		r.all = append(r.all, reference)
+		r.driver = drivers[seed%uint64(len(drivers))]
+		r.driven.theirs = newPreparer(t, judge, "create database driven"+name+" collate utf8mb4_0900_bin", "use driven"+name)
 	}
+	r.start()
 	t.Cleanup(func() {
 		for _, c := range r.all {
 			c.close()
@@ -67,6 +74,9 @@ func (r *trial) start() {
 	r.varve = startVarve(r.t, r.bucket)
 	for _, c := range r.ours {
 		c.connect(r.t, r.varve.address, "create database if not exists "+c.name+" collate utf8mb4_0900_bin", "use "+c.name)
+	}
+	if r.driven.theirs != nil {
+		r.driven.ours = newPreparer(r.t, r.varve.address, "create database if not exists driven collate utf8mb4_0900_bin", "use driven")
 	}
 }
 
@@ -119,6 +129,7 @@ func (r *trial) restart() {
 func (r *trial) check(statements ...statement) {
 	for _, s := range statements {
 		text := unmark.Replace(s.text)
+		r.checkDriven(s)
 		clients := r.all
 		answers, same := make([]answer, len(clients)), true
 		for i, c := range clients {
@@ -142,5 +153,22 @@ func (r *trial) check(statements ...statement) {
 		if !s.isQuery || strings.HasPrefix(text, "select *") {
 			r.t.FailNow()
 		}
+	}
+}
+
+// listsTimes finds a bug of MySQL's: a TIME that equals a placeholder is not IN a list that has it.
+var listsTimes = regexp.MustCompile(`\btime_\d+ (not )?in \(«`)
+
+// checkDriven runs a statement as the seed's driver would send it. As ever, MySQL has no indexes.
+func (r *trial) checkDriven(s statement) {
+	if listsTimes.MatchString(s.text) {
+		s.text = unmark.Replace(s.text)
+	}
+	if r.driven.ours == nil {
+		return
+	} else if s.isIndex {
+		r.driven.ours.run(r.driver, s)
+	} else if got, want := r.driven.run(r.driver, s); withoutZeros(got.text) != withoutZeros(want.text) {
+		r.t.Fatalf("DIFFERENT by %s: %s\n   varve: %s (%v)\n   mysql: %s (%v)", r.driver.name, s.text, got.text, got.err, want.text, want.err)
 	}
 }

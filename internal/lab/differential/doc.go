@@ -7,6 +7,9 @@
 //   - one with no index but its constraints, and whose queries cannot use even those;
 //   - MySQL 8.4, if VARVE_TEST_MYSQL names the directory that it is installed in.
 //
+// A placeholder has the type of its context, so it need not mean what a literal does. The statements
+// therefore also go to Varve and MySQL prepared, in each of the ways in which drivers send a value.
+//
 // A failure prints its seed and the statements that led to it. Nobody votes here, as in the fuzzer, so beyond the usual
 // seeds about one in four meets a bug of MySQL's own. To run more:
 //

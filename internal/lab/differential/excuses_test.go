@@ -77,8 +77,41 @@ var excuses = []excuse{
 	{`^(insert|lpad|replace|quote|date_format)\(`, bytes, `^BINARY but TEXT`},
 }
 
+// placeholderExcuses are for the calls whose awkward value is sent for a placeholder.
+var placeholderExcuses = []excuse{
+	// MySQL's own bugs, none of which it has with the same value as a literal. A TIME that is read as a number loses its sign, and read as a date it has none,
+	{``, `^cast\('-100:02:03`, ``},
+	{`\$d|c37`, `as time\(1\)`, ``},
+	// a double that no integer holds wraps round, and a decimal is cut to a signed integer,
+	{`\$i|^hex|signed\)`, `^1e30`, ``},
+	{`^rand`, huge, `but \("0\.1552204276949`},
+	{`as unsigned`, huge, `but \("9223372036854775807"\)`},
+	// a date without a month or a day is computed with,
+	{`\$d|c37`, `^(0|200|1e6|0\.049|1e-20|0\.25e0|'0000-00-00') `, ``},
+	// a time that could be a date, as 10:11:12 could, is taken for that day's midnight,
+	{`^(cast\(\$t|hour|minute|second|microsecond|time\(|time_format|extract)`, ``, `but \("(0|00:00:00(\.0)?|00 12 00 00 .*)"\)`},
+	// CONV reads the hexadecimal digits 1e6 as a million, and CONVERT takes a number's digits for UTF-16.
+	{`^conv\(\$`, `^'?-?1e`, ``},
+	{`using utf16`, `^[^']`, ``},
+
+	// Nothing defines what is made of text that only begins as a number or a time does, that is too large for any type, or that is not UTF-8.
+	{`/|^field`, `^' 2\.7x'`, ``},
+	{`\$t|^(subtime|extract)`, `^-?[\d.]+e-?\d+ `, mySQLIsNull},
+	{``, `^'1e400'`, ``},
+	{`like|^(lower|lcase|upper|ucase|quote)|as char`, `^unhex`, ``},
+
+	// MySQL refuses these, and Varve does the obvious thing.
+	{`^json_(valid|object|quote|unquote)`, ``, onlyWeTake},
+	// MySQL folds the bytes of a string, and Varve the bits of its number, as both do with a literal.
+	{`^bit_(and|or|xor)`, ``, ``},
+	// The same value is spelled otherwise, or NULL has another type.
+	{`^coercibility`, `^null`, `but \("4"\)`},
+	{`^format`, `^-0\.001`, `but \("-0,0"\)`},
+	{`^json_array`, bytes, `type251.* but .*type15`},
+}
+
 // excuseFor returns the position of an excuse, or -1.
-func excuseFor(pattern string, v awkward, ours, theirs string) int {
+func excuseFor(excuses []excuse, pattern string, v awkward, ours, theirs string) int {
 	matches := func(expression, text string) bool { return regexp.MustCompile(expression).MatchString(text) }
 	return slices.IndexFunc(excuses, func(e excuse) bool {
 		return matches(e.pattern, pattern) && matches(e.value, v.constant+" "+v.column) && matches(e.answers, ours+" but "+theirs)

@@ -35,10 +35,12 @@ func TestSweep(t *testing.T) {
 		}
 	}
 	setup = append(setup, "create table a ("+strings.Join(columns, ", ")+")", "insert into a values ("+strings.Join(values, ", ")+")")
-	ours.connect(t, startVarve(t, simstore.NewMemory()).address, setup...)
+	address := startVarve(t, simstore.NewMemory()).address
+	ours.connect(t, address, setup...)
 	theirs.connect(t, judge, setup...)
 	defer ours.close()
 	defer theirs.close()
+	driven := preparers{newPreparer(t, address, setup[1:5]...), newPreparer(t, judge, setup[1:5]...)}
 
 	n, wanted, excused := 0, regexp.MustCompile(*only), map[int]int{}
 	for _, pattern := range strings.FieldsFunc(swept, func(r rune) bool { return r == ';' || r == '\n' }) {
@@ -48,11 +50,12 @@ func TestSweep(t *testing.T) {
 			if n%*stride != 0 || !wanted.MatchString(pattern) {
 				continue
 			}
+			driven.sweep(t, pattern, call)
 			got, want := compareCall(t, ours, theirs, call)
 			if got == want {
 				continue
 			}
-			i := excuseFor(pattern, call.value, got, want)
+			i := excuseFor(excuses, pattern, call.value, got, want)
 			excused[i]++
 			if i < 0 || got == "crashed" {
 				t.Errorf("%s\t%d\t%s\t%s\t%.150s\t%.150s", pattern, call.varied, call.value.constant, call.value.column, got, want)
@@ -69,7 +72,7 @@ func TestSweep(t *testing.T) {
 
 // compareCall returns the two answers if they differ, and otherwise their types. It returns nothing for a call that only Varve refuses.
 func compareCall(t *testing.T, ours, theirs *client, call sweptCall) (_, _ string) {
-	query := statement{text: "select " + call.text + " from a", isQuery: true}
+	query := statement{text: "select " + unmark.Replace(call.text) + " from a", isQuery: true}
 	got, want := ours.run(t.Context(), query), theirs.run(t.Context(), query)
 	switch {
 	case got.text == "refused" && !*refusals:
@@ -78,6 +81,22 @@ func compareCall(t *testing.T, ours, theirs *client, call sweptCall) (_, _ strin
 		return got.text, want.text
 	}
 	return typeOf(t, ours, query.text), typeOf(t, theirs, query.text)
+}
+
+// sweep has each driver send the call's awkward value, if that is a constant.
+func (p preparers) sweep(t *testing.T, pattern string, call sweptCall) {
+	if _, ok := sendableOf(call.value.constant); !ok || call.value.column != "" {
+		return
+	}
+	for _, d := range drivers {
+		got, want := p.run(d, query(false, "select %s from a", call.text))
+		if agree(got.text, want.text) || got.text == "refused" && !*refusals {
+			continue
+		}
+		if got.text == "crashed" || excuseFor(slices.Concat(excuses, placeholderExcuses), pattern, call.value, got.text, want.text) < 0 {
+			t.Errorf("%s\t%d\t%s\tby %s\t%.150s\t%.150s", pattern, call.varied, call.value.constant, d.name, got.text, want.text)
+		}
+	}
 }
 
 var typeClass = regexp.MustCompile(`INT|DECIMAL|DOUBLE|FLOAT|DATETIME|DATE|TIME|YEAR|BIT|BINARY|BLOB`)
@@ -114,7 +133,7 @@ func callsOf(pattern string) (calls []sweptCall) {
 			calls = append(calls, sweptCall{text, varied, value})
 		}
 		for i, v := range slices.Concat(anywhere, byKind[mark[1]]) {
-			add(v.constant, awkward{constant: v.constant})
+			add(constant(v.constant), awkward{constant: v.constant})
 			if v.column != "" {
 				add(fmt.Sprint("c", i), v)
 			}

@@ -116,11 +116,12 @@ const (
 
 // binder binds one statement. Its methods fail with sqlerr.Abort.
 type binder struct {
-	ctx     *sql.Context
-	catalog Catalog
-	options Options
-	build   *expr.Builder
-	out     *plan.Statement
+	ctx      *sql.Context
+	catalog  Catalog
+	options  Options
+	build    *expr.Builder
+	contexts *contexts
+	out      *plan.Statement
 
 	sources      []*source                // every mention of a table or a view
 	owners       map[expr.ColumnID]*block // of the columns that names have been resolved to
@@ -153,6 +154,7 @@ func newBinder(ctx *sql.Context, catalog Catalog, options Options) (*binder, *sc
 	if b.build == nil {
 		b.build = &expr.Builder{Ctx: ctx}
 	}
+	b.contexts = newContexts(b.build, options.Params)
 	names := &namespace{database: options.Database, confined: options.Confined, asOf: options.AsOf}
 	names.asOfFrom, b.out.Unshared = names, options.AsOf != nil
 	return b, &scope{namespace: names, block: &block{clause: inFieldList}}

@@ -19,13 +19,17 @@ func (b *binder) scalar(s *scope, ast sqlparser.Expr) expr.Expr {
 	b.enter()
 	e := b.scoped(s, ast)
 	if e == nil {
-		e = must(translator{build: b.build, operand: func(ast sqlparser.Expr) expr.Expr { return b.scalar(s, ast) }}.translate(ast))
+		e = must(b.translator(s).translate(ast))
 		if !s.confined {
 			e = must(e, expr.RequireFit(e))
 		}
 	}
 	b.depth--
 	return e
+}
+
+func (b *binder) translator(s *scope) translator {
+	return translator{b.contexts, func(ast sqlparser.Expr) expr.Expr { return b.scalar(s, ast) }}
 }
 
 // stopIfKilled belongs in every step that a statement can repeat at will, since many search a list that grows with it.
@@ -182,23 +186,7 @@ func (b *binder) call(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
 }
 
 func (b *binder) arguments(s *scope, list sqlparser.SelectExprs) []expr.Expr {
-	args := make([]expr.Expr, len(list))
-	for i, arg := range list {
-		aliased, ok := arg.(*sqlparser.AliasedExpr)
-		if !ok {
-			fail(sqlerr.Syntax.New("%s is not allowed as an argument", sqlparser.String(arg)))
-		}
-		args[i] = b.scalar(s, aliased.Expr)
-	}
-	return args
-}
-
-func (b *binder) placeholder(s *scope, ast *sqlparser.SQLVal) expr.Expr {
-	n := parse.Placeholder(ast)
-	if n < 1 || n > len(b.options.Params) || len(s.views) > 0 {
-		fail(sqlerr.Syntax.New("A placeholder is allowed only in a prepared statement"))
-	}
-	return b.options.Params[n-1]
+	return b.translator(s).operands(argumentsOf(list)...)
 }
 
 // readyExpr is syntax for an expression that has been bound, so that the binder can write a formula around one.

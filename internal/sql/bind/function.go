@@ -101,6 +101,11 @@ func (b *binder) storedCall(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
 	if f.Runner != nil {
 		routine.Run = f.Runner(len(s.views) > 0, s.definer)
 	}
+	for i, arg := range argumentsOf(ast.Exprs) {
+		if b.contexts.isOpen(arg) {
+			b.contexts.expect(arg, must(DeclaredType(parameters[i].Type, f.OfVariables(catalog.DefaultCollation))), expr.AsSent)
+		}
+	}
 	return routine.Call(b.arguments(s, ast.Exprs))
 }
 

@@ -190,6 +190,7 @@ func (b *binder) aggregateFunction(s *scope, name string, args sqlparser.SelectE
 	if len(args) == 0 || name == "count" && len(args) > 1 && !distinct {
 		fail(errArgumentCount.New("Incorrect parameter count in the call to native function '%s'", name))
 	}
+	b.contexts.expect(argumentsOf(args)[0], aggregateContexts[name], expr.InCall)
 	return must(b.build.Aggregate(name, b.arguments(s, args)))
 }
 

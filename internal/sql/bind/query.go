@@ -209,7 +209,7 @@ func (b *binder) limit(s *scope, input plan.Node, ast *sqlparser.Limit) (plan.No
 
 // count binds a number of rows.
 func (b *binder) count(s *scope, ast sqlparser.Expr, of string) expr.Expr {
-	e := b.constant(s, ast)
+	e := b.constant(s, b.contexts.expect(ast, types.Uint64, expr.AsSent))
 	_, isParam := e.(*expr.Param)
 	switch {
 	case types.IsInteger(e.Type()):

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -13,6 +14,18 @@ import (
 type operand struct {
 	value  expr.Expr
 	fields []operand
+	// open, in place of both, binds a value that takes its type from what it is compared with. It is given nil if that has none.
+	open func(beside sql.Type) expr.Expr
+}
+
+// beside returns the operand with its value bound. The other may be nil.
+func (o operand) beside(other expr.Expr) operand {
+	if o.open == nil {
+		return o
+	} else if other == nil {
+		return operand{value: o.open(nil)}
+	}
+	return operand{value: o.open(other.Type())}
 }
 
 func operandColumns(n int) error {
@@ -52,6 +65,9 @@ func (b *binder) rowComparison(s *scope, ast *sqlparser.ComparisonExpr) expr.Exp
 	case quantified:
 		result = b.quantify(s, op, b.settled(left, &rows), right.Subquery, right.All)
 	default:
+		if left.value != nil {
+			b.contexts.expect(ast.Right, left.value.Type(), expr.InComparison)
+		}
 		result = b.compare(op, left, b.operand(s, ast.Right, &rows))
 	}
 	for _, row := range rows {
@@ -105,6 +121,9 @@ func (b *binder) operand(s *scope, ast sqlparser.Expr, rows *[]*plan.Subquery) (
 		*rows = append(*rows, subquery)
 		return rowOf(rel)
 	}
+	if b.contexts.paramOf(ast) != nil {
+		return operand{open: func(beside sql.Type) expr.Expr { return b.translator(s).operandAs(ast, beside, expr.InComparison) }}
+	}
 	return operand{value: b.scalar(s, ast)}
 }
 
@@ -113,6 +132,7 @@ func (b *binder) settled(o operand, rows *[]*plan.Subquery) operand {
 	var computed []plan.Assignment
 	var settle func(*operand)
 	settle = func(o *operand) {
+		*o = o.beside(nil) // as in MySQL, the subquery gives no placeholder its type
 		if o.value != nil && expr.Volatile(o.value) {
 			o.value = b.define(&computed, "it", o.value)
 		}
@@ -179,7 +199,7 @@ func (b *binder) inList(s *scope, left operand, list sqlparser.ValTuple, rows *[
 	each := make([]expr.Expr, len(list))
 	for i, ast := range list {
 		if left.value != nil {
-			each[i] = b.scalar(s, ast)
+			each[i] = b.translator(s).operandAs(ast, left.value.Type(), expr.InComparison)
 		} else {
 			each[i] = b.compare(expr.Equal, left, b.operand(s, ast, rows))
 			if i == 1 {
@@ -198,8 +218,8 @@ func (b *binder) compare(op expr.Op, left, right operand) expr.Expr {
 	if len(left.fields) != len(right.fields) {
 		fail(operandColumns(max(len(left.fields), 1)))
 	}
-	if left.value != nil {
-		return must(b.build.Compare(op, left.value, right.value))
+	if left.fields == nil {
+		return must(b.build.Compare(op, left.beside(right.value).value, right.beside(left.value).value))
 	}
 	switch op {
 	case expr.Equal, expr.NullSafeEqual, expr.NotEqual:
@@ -239,7 +259,7 @@ func flatten(left, right operand, pairs [][2]operand) [][2]operand {
 	if len(left.fields) != len(right.fields) {
 		fail(operandColumns(max(len(left.fields), 1)))
 	}
-	if left.value != nil {
+	if left.fields == nil {
 		return append(pairs, [2]operand{left, right})
 	}
 	for i := range left.fields {

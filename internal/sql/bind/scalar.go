@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -14,7 +15,7 @@ import (
 
 // translator binds the scalar forms whose meaning does not depend on a scope. It only reads the syntax tree.
 type translator struct {
-	build *expr.Builder
+	*contexts
 	// operand binds a part of an expression. It panics with a failure.
 	operand func(sqlparser.Expr) expr.Expr
 }
@@ -45,7 +46,8 @@ func (t translator) translate(e sqlparser.Expr) (expr.Expr, error) {
 	case *sqlparser.ComparisonExpr:
 		return negatedIf(strings.HasPrefix(e.Operator, "not "))(t.comparison(e))
 	case *sqlparser.RangeCond:
-		return negatedIf(e.Operator == sqlparser.NotBetweenStr)(t.build.Between(t.operand(e.Left), t.operand(e.From), t.operand(e.To)))
+		all := t.compared(e.Left, e.From, e.To)
+		return negatedIf(e.Operator == sqlparser.NotBetweenStr)(t.build.Between(all[0], all[1], all[2]))
 	case *sqlparser.IsExpr:
 		return negatedIf(strings.HasPrefix(e.Operator, "is not "))(t.is(e), nil)
 	case *sqlparser.BinaryExpr:
@@ -60,7 +62,7 @@ func (t translator) translate(e sqlparser.Expr) (expr.Expr, error) {
 		if e.Name == parse.CastArray {
 			return nil, sqlerr.Unsupported.New("CAST(... AS ... ARRAY) is supported only as a whole part of an index")
 		}
-		return t.cast(t.operand(e.Expr), e.Type)
+		return t.cast(e.Expr, e.Type)
 	case *sqlparser.ConvertUsingExpr:
 		return t.using(t.operand(e.Expr), e.Type)
 	case *sqlparser.IntervalExpr:
@@ -69,7 +71,9 @@ func (t translator) translate(e sqlparser.Expr) (expr.Expr, error) {
 	return t.function(e)
 }
 
-func (t translator) condition(e sqlparser.Expr) expr.Expr { return must(expr.Condition(t.operand(e))) }
+func (t translator) condition(e sqlparser.Expr) expr.Expr {
+	return must(expr.Condition(t.operandAs(e, types.Int64, expr.InCall)))
+}
 
 // junction returns the conditions of a chain of ANDs, or of ORs. To join them in pairs would take quadratic time.
 func (t translator) junction(e sqlparser.Expr, isAnd bool) (conditions []expr.Expr) {
@@ -110,20 +114,21 @@ func negatedIf(negated bool) func(expr.Expr, error) (expr.Expr, error) {
 
 // comparison leaves out the NOT of an operator such as NOT IN.
 func (t translator) comparison(e *sqlparser.ComparisonExpr) (expr.Expr, error) {
-	left := t.operand(e.Left)
 	switch operator := strings.TrimPrefix(e.Operator, "not "); operator {
 	case sqlparser.InStr:
 		if list, ok := e.Right.(sqlparser.ValTuple); ok {
-			return t.build.In(left, t.operands(list...))
+			all := t.compared(append([]sqlparser.Expr{e.Left}, list...)...)
+			return t.build.In(all[0], all[1:])
 		}
 	case sqlparser.LikeStr:
-		rest := append(t.operands(e.Right, e.Escape), nil)
-		return t.build.Like(left, rest[0], rest[1])
+		all := append(t.operands(e.Left, e.Right, e.Escape), nil)
+		return t.build.Like(all[0], all[1], all[2])
 	case sqlparser.RegexpStr:
-		return t.build.Call("regexp_like", left, t.operand(e.Right))
+		return t.builtIn("regexp_like", e.Left, e.Right)
 	default:
 		if op, ok := comparisons[operator]; ok {
-			return t.build.Compare(op, left, t.operand(e.Right))
+			pair := t.compared(e.Left, e.Right)
+			return t.build.Compare(op, pair[0], pair[1])
 		}
 	}
 	return nil, unknownSyntax(e)
@@ -139,20 +144,25 @@ func (t translator) is(e *sqlparser.IsExpr) expr.Expr {
 func (t translator) binary(e *sqlparser.BinaryExpr) (expr.Expr, error) {
 	op := expr.Operator(strings.ToLower(e.Operator))
 	if interval, ok := e.Right.(*sqlparser.IntervalExpr); ok && (op == expr.Plus || op == expr.Minus) {
-		return t.build.AddInterval(t.operand(e.Left), t.operand(interval.Expr), interval.Unit, op == expr.Minus)
+		return t.shift(e.Left, interval.Expr, interval.Unit, op == expr.Minus)
 	} else if interval, ok := e.Left.(*sqlparser.IntervalExpr); ok && op == expr.Plus {
-		return t.build.AddInterval(t.operand(e.Right), t.operand(interval.Expr), interval.Unit, false)
+		return t.shift(e.Right, interval.Expr, interval.Unit, false)
 	}
-	left, right := t.operand(e.Left), t.operand(e.Right)
 	switch op {
-	case expr.Plus, expr.Minus, expr.Times, expr.Divide, expr.DivideInt, expr.Remainder:
-		return t.build.Arithmetic(op, left, right), nil
-	case "&", "|", "^", "<<", ">>":
-		return t.build.Bits(e.Operator, left, right), nil
+	case expr.Plus, expr.Minus, expr.Times, expr.Divide, expr.Remainder:
+		pair := t.peers(expr.InArithmetic, types.Float64, e.Left, e.Right)
+		return t.build.Arithmetic(op, pair[0], pair[1]), nil
+	case expr.DivideInt:
+		pair := t.peers(expr.InArithmetic, types.Int64, e.Left, e.Right)
+		return t.build.Arithmetic(op, pair[0], pair[1]), nil
+	case "&", "|", "^":
+		return t.build.Bits(e.Operator, t.peers(expr.InArithmetic, types.LongBlob, e.Left, e.Right)...), nil
+	case "<<", ">>":
+		return t.build.Bits(e.Operator, t.operandAs(e.Left, types.LongBlob, expr.InArithmetic), t.operandAs(e.Right, types.Int64, expr.InArithmetic)), nil
 	case sqlparser.JSONExtractOp:
-		return t.build.Call("json_extract", left, right)
+		return t.builtIn("json_extract", e.Left, e.Right)
 	case sqlparser.JSONUnquoteExtractOp:
-		return t.build.Call("json_unquote", must(t.build.Call("json_extract", left, right)))
+		return t.build.Call("json_unquote", must(t.builtIn("json_extract", e.Left, e.Right)))
 	}
 	return nil, unknownSyntax(e)
 }
@@ -167,25 +177,48 @@ func (t translator) unary(e *sqlparser.UnaryExpr) (expr.Expr, error) {
 		} else if number, ok := unwrap(e.Expr).(*sqlparser.SQLVal); ok && number.Type == sqlparser.IntVal && number.Val[0] == '-' {
 			return expr.Number(string(number.Val[1:])) // which may be too large for a signed integer
 		}
-		return t.build.Opposite(t.operand(e.Expr)), nil
+		return t.build.Opposite(t.operandAs(e.Expr, types.Float64, expr.InArithmetic)), nil
 	case "~":
-		return t.build.Bits("~", t.operand(e.Expr)), nil
+		return t.build.Bits("~", t.operandAs(e.Expr, types.LongBlob, expr.InArithmetic)), nil
 	case "!":
 		return expr.Negate(t.condition(e.Expr)), nil
 	case "binary":
-		return t.build.ConvertString(t.operand(e.Expr), sql.Collation_binary, -1)
+		return t.build.ConvertString(t.operandAs(e.Expr, types.LongBlob, expr.AsSent), sql.Collation_binary, -1)
 	default:
 		return t.introduced(strings.TrimPrefix(operator, "_"), e.Expr)
 	}
 }
 
 func (t translator) cases(e *sqlparser.CaseExpr) (expr.Expr, error) {
-	subject := append(t.operands(e.Expr), nil)[0]
-	var tests, results []expr.Expr
-	for _, when := range e.Whens {
-		tests, results = append(tests, t.operand(when.Cond)), append(results, t.operand(when.Val))
+	if e.Expr == nil {
+		var tests []expr.Expr
+		for _, when := range e.Whens {
+			tests = append(tests, t.operandAs(when.Cond, types.Int64, expr.InCall))
+		}
+		return t.build.Case(nil, tests, t.peers(expr.InBranch, nil, resultsOfCase(e)...))
 	}
-	return t.build.Case(subject, tests, append(results, t.operands(e.Else)...))
+	compared := []sqlparser.Expr{e.Expr}
+	for _, when := range e.Whens {
+		compared = append(compared, when.Cond)
+	}
+	all := t.compared(compared...)
+	return t.build.Case(all[0], all[1:], t.peers(expr.InBranch, nil, resultsOfCase(e)...))
+}
+
+func resultsOfCase(e *sqlparser.CaseExpr) (results []sqlparser.Expr) {
+	for _, when := range e.Whens {
+		results = append(results, when.Val)
+	}
+	if e.Else != nil {
+		results = append(results, e.Else)
+	}
+	return results
+}
+
+// builtIn binds the call of a function in package expr's table. It leaves out the arguments that are nil.
+func (t translator) builtIn(name string, args ...sqlparser.Expr) (expr.Expr, error) {
+	args = slices.DeleteFunc(args, func(e sqlparser.Expr) bool { return e == nil })
+	return t.build.Call(name, t.arguments(name, args...)...)
 }
 
 // function binds a call, whether or not it has a syntax of its own.
@@ -195,25 +228,27 @@ func (t translator) function(e sqlparser.Expr) (expr.Expr, error) {
 		return t.call(e)
 	case *sqlparser.SubstrExpr:
 		if e.Name == nil {
-			return t.build.Call("substring", t.operands(e.StrVal, e.From, e.To)...)
+			return t.builtIn("substring", e.StrVal, e.From, e.To)
 		}
-		return t.build.Call("substring", t.operands(e.Name, e.From, e.To)...)
+		return t.builtIn("substring", e.Name, e.From, e.To)
 	case *sqlparser.TrimExpr:
 		return t.build.Trim(t.operand(e.Str), t.operand(e.Pattern), e.Dir != sqlparser.Trailing, e.Dir != sqlparser.Leading)
 	case *sqlparser.CharExpr:
-		raw, err := t.build.Call("char", t.operands(argumentsOf(e.Exprs)...)...)
+		raw, err := t.builtIn("char", argumentsOf(e.Exprs)...)
 		if err != nil || e.Type == "" {
 			return raw, err
 		}
 		return t.using(raw, e.Type)
 	case *sqlparser.ExtractFuncExpr:
-		return t.build.Extract(e.Unit, t.operand(e.Expr))
-	case *sqlparser.TimestampFuncExpr:
-		args := t.operands(e.Expr1, e.Expr2)
-		if e.Name == "timestampadd" {
-			return t.build.AddInterval(args[1], args[0], e.Unit, false)
+		if strings.HasPrefix(strings.ToLower(e.Unit), "day_") {
+			t.expect(e.Expr, types.Datetime, expr.InCast)
 		}
-		return t.build.TimestampDiff(e.Unit, args[0], args[1])
+		return t.build.Extract(e.Unit, t.operandAs(e.Expr, types.Datetime, expr.AsSent))
+	case *sqlparser.TimestampFuncExpr:
+		if e.Name == "timestampadd" {
+			return t.shift(e.Expr2, e.Expr1, e.Unit, false)
+		}
+		return t.build.TimestampDiff(e.Unit, t.operandAs(e.Expr1, types.Datetime, expr.InCast), t.operandAs(e.Expr2, types.Datetime, expr.InCast))
 	}
 	return nil, unknownSyntax(e)
 }
@@ -240,11 +275,12 @@ func (t translator) call(e *sqlparser.FuncExpr) (expr.Expr, error) {
 	}
 	if back, shifts := map[string]bool{"date_add": false, "adddate": false, "date_sub": true, "subdate": true}[name]; shifts && len(args) == 2 {
 		if interval, ok := args[1].(*sqlparser.IntervalExpr); ok {
-			return t.build.AddInterval(t.operand(args[0]), t.operand(interval.Expr), interval.Unit, back)
+			return t.shift(args[0], interval.Expr, interval.Unit, back)
 		}
+		t.expectShift(args[0], args[1], "day")
 	}
 	if name == "date_add" || name == "date_sub" {
 		return nil, sqlerr.Syntax.New("%s takes a date and an INTERVAL", strings.ToUpper(name))
 	}
-	return t.build.Call(name, t.operands(args...)...)
+	return t.builtIn(name, args...)
 }

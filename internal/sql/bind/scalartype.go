@@ -32,7 +32,7 @@ func lengthOf(v *sqlparser.SQLVal, otherwise int) int {
 	return int(n)
 }
 
-func (t translator) cast(e expr.Expr, to *sqlparser.ConvertType) (_ expr.Expr, err error) {
+func (t translator) cast(e sqlparser.Expr, to *sqlparser.ConvertType) (_ expr.Expr, err error) {
 	name := strings.ToLower(to.Type)
 	if charset, isString := map[string]string{"binary": "binary", "nchar": "utf8mb3", "char": to.Charset}[name]; isString {
 		collation := sql.Collation_Unspecified
@@ -41,7 +41,7 @@ func (t translator) cast(e expr.Expr, to *sqlparser.ConvertType) (_ expr.Expr, e
 				return nil, err
 			}
 		}
-		return t.build.ConvertString(e, collation, lengthOf(to.Length, -1))
+		return t.build.ConvertString(t.operandAs(e, t.build.TextType(), expr.AsSent), collation, lengthOf(to.Length, -1))
 	}
 	declared := sqlparser.ColumnType{Type: name, Length: to.Length, Scale: to.Scale}
 	if name == "signed" || name == "unsigned" {
@@ -51,7 +51,7 @@ func (t translator) cast(e expr.Expr, to *sqlparser.ConvertType) (_ expr.Expr, e
 	if err != nil {
 		return nil, err
 	}
-	return t.build.Convert(e, target), nil
+	return t.build.Convert(t.operandAs(e, target, expr.InCast), target), nil
 }
 
 // DeclaredType returns the type that a column or a variable is declared with. Text

@@ -180,7 +180,7 @@ func (b *binder) where(s *scope, input plan.Node, ast *sqlparser.Where) plan.Nod
 
 func (b *binder) condition(s *scope, in clause, ast sqlparser.Expr) expr.Expr {
 	s.block.clause = in
-	return must(expr.Condition(b.scalar(s, ast)))
+	return b.translator(s).condition(ast)
 }
 
 // selectClauses binds all that may hold an aggregate, and GROUP BY.

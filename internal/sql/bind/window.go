@@ -99,11 +99,7 @@ func (b *binder) windowFunction(s *scope, name string, args sqlparser.SelectExpr
 	if len(args) < f.least || len(args) > f.most {
 		fail(errArgumentCount.New("Incorrect parameter count in the call to native function '%s'", name))
 	}
-	call.Args, call.T = b.arguments(s, args), f.result
-	if name == "ntile" || len(args) > 1 {
-		n := min(len(args), 2) - 1
-		call.Args[n] = b.count(s, args[n].(*sqlparser.AliasedExpr).Expr, name)
-	}
+	call.Args, call.T = b.windowArguments(s, name, argumentsOf(args)), f.result
 	if name == "lag" || name == "lead" {
 		call.Args = append(call.Args, []expr.Expr{nil, integer(1), &expr.Literal{T: types.Null}}[len(args):]...)
 		if len(args) == 3 {
@@ -116,6 +112,18 @@ func (b *binder) windowFunction(s *scope, name string, args sqlparser.SelectExpr
 		call.T = expr.NotBoolean(call.Args[0].Type())
 	}
 	return call, f.result == nil
+}
+
+// windowArguments binds a value, a number of rows and a default, or as many of those as there are. NTILE has only the number.
+func (b *binder) windowArguments(s *scope, name string, args []sqlparser.Expr) []expr.Expr {
+	switch {
+	case name == "ntile":
+		return []expr.Expr{b.count(s, args[0], name)}
+	case len(args) < 2:
+		return b.translator(s).operands(args...)
+	}
+	values := b.translator(s).peers(expr.InChoice, nil, slices.Concat(args[:1], args[2:])...)
+	return slices.Insert(values, 1, b.count(s, args[1], name))
 }
 
 // inherit completes a window from the named one that it builds on.

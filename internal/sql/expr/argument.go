@@ -23,7 +23,7 @@ const shortParam = 255
 // Argument returns the value and the type of a parameter, which came through the protocol or was
 // lifted out of the text. Plans are keyed by these types, so there are few: a length is not part of one.
 // The value shares v's memory, which must never change, and must not be part of a larger buffer.
-func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
+func (b *Builder) Argument(v sqltypes.Value) (any, sql.Type, error) {
 	text := encodings.BytesToString(v.Raw())
 	switch t := v.Type(); {
 	case t == sqltypes.Null:
@@ -36,25 +36,36 @@ func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
 			parse = parseExact
 		}
 		n, t, err := parse(text)
-		if err == nil && kindOf(t) == kindDecimal && t != longLiteral() {
-			t = decimalType(maxPrecision, scaleOf(t), hasHiddenPlaces(t)) // the widest with its scale
+		if err != nil {
+			return nil, nil, err
 		}
-		return n, t, err
+		return n, widestOfScale(t), nil
 	case t == sqltypes.Date, t == sqltypes.Datetime, t == sqltypes.Timestamp, t == sqltypes.Time:
 		typed := temporalParam(t, text)
 		// One that is no date stays text, for whatever uses it to refuse or to warn of.
-		if v, err := Store(&Env{Ctx: ctx, quiet: true}, text, types.LongText, typed); err == nil {
+		if v, err := Store(&Env{Ctx: b.Ctx, quiet: true}, text, types.LongText, typed); err == nil {
 			return v, typed, nil
 		}
 	}
-	width := shortParam
-	if len(text) > shortParam {
-		width = unbounded
+	if collation := b.connection(); !v.IsBinary() && v.Type() != sqltypes.Bit && collation != sql.Collation_binary {
+		return text, stringParam(collation, len(text)), nil
 	}
-	if collation := (&Builder{Ctx: ctx}).connection(); !v.IsBinary() && v.Type() != sqltypes.Bit && collation != sql.Collation_binary {
-		return text, stringType(collation, width), nil
+	return asBytes(text), stringParam(sql.Collation_binary, len(text)), nil
+}
+
+func stringParam(collation sql.CollationID, bytes int) sql.Type {
+	if bytes > shortParam {
+		return stringType(collation, unbounded)
 	}
-	return asBytes(text), stringType(sql.Collation_binary, width), nil
+	return stringType(collation, shortParam)
+}
+
+// widestOfScale returns the widest decimal that has the scale of t, and any other type as it is.
+func widestOfScale(t sql.Type) sql.Type {
+	if kindOf(t) != kindDecimal || t == longLiteral() {
+		return t
+	}
+	return decimalType(maxPrecision, scaleOf(t), hasHiddenPlaces(t))
 }
 
 // temporalParam returns the type of a date or a time that a client has sent as one. As in MySQL, it has six digits or none.

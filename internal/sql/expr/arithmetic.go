@@ -225,7 +225,7 @@ func (a *arithmetic) ofDecimals(x, y *apd.Decimal) (_ any, fits bool) {
 	case Times:
 		result = multiply(x, y)
 	case Divide:
-		result = divide(x, y, quotientPlaces(max(scaleOf(a.left.Type()), int(-x.Exponent)), max(scaleOf(a.right.Type()), int(-y.Exponent))))
+		result = divide(x, y, quotientPlaces(ownPlaces(x, a.left.Type()), ownPlaces(y, a.right.Type())))
 	case DivideInt:
 		if n, fits := wholeOf(divide(x, y, 0)); fits {
 			return n.as(a.t.Type() == sqltypes.Uint64)
@@ -238,6 +238,14 @@ func (a *arithmetic) ofDecimals(x, y *apd.Decimal) (_ any, fits bool) {
 		result = rescale(result, workingDigits, halfAway)
 	}
 	return result, result.Exponent <= 0 && result.Coeff.IsUint64() || magnitude(result) <= workingDigits
+}
+
+// ownPlaces returns the places that a decimal is computed and stored with. Whatever is made from a placeholder is shown with more: see fullDecimal.
+func ownPlaces(d *apd.Decimal, t sql.Type) int {
+	if scale := scaleOf(t); scale < maxScale {
+		return max(scale, int(-d.Exponent))
+	}
+	return max(0, int(-d.Exponent))
 }
 
 func (a *arithmetic) Type() sql.Type   { return a.t }

@@ -46,7 +46,7 @@ func BenchmarkWire(b *testing.B) {
 		b.Run(sent.ToString(), func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				v, t, _ := Argument(ctx, sent)
+				v, t, _ := (&Builder{Ctx: ctx}).Argument(sent)
 				Encode(env, v, t)
 			}
 		})

@@ -96,6 +96,9 @@ func (b *Builder) connection() sql.CollationID {
 	return sql.Collation_Default
 }
 
+// TextType returns a type of text in the collation of a literal.
+func (b *Builder) TextType() sql.Type { return stringType(b.connection(), shortParam) }
+
 // derive returns the collation of a string that is made from all the expressions.
 func (b *Builder) derive(all ...Expr) derivation {
 	common := derivation{sql.Collation_Unspecified, ignorable}
@@ -215,9 +218,10 @@ func RequireFit(e Expr) error {
 	if len(parts) == 0 || !takesFromColumn(charset, e) {
 		return nil
 	}
+	passesOn := operation == "greatest" || operation == "least" || operation == "case" // so that MySQL never looks at bytes
 	for _, part := range parts {
 		own := collationOf(part.Type())
-		if !kindOf(part.Type()).isString() || own.CharacterSet() == charset {
+		if !kindOf(part.Type()).isString() || own.CharacterSet() == charset || own == sql.Collation_binary && passesOn {
 			continue
 		}
 		var v any

@@ -154,6 +154,14 @@ func (b *Builder) TraitsOf(name string, arguments int) Traits {
 	return 0
 }
 
+// OperandsOf returns a letter of Function.Operands for each argument of a call, or none if there can be no such call.
+func (b *Builder) OperandsOf(name string, arguments int) (letters string) {
+	if f := b.function(name); f != nil {
+		letters, _ = f.operandLetters(arguments)
+	}
+	return letters
+}
+
 // Signature returns the letters of the operands, how many are required, and how many at the end may repeat.
 func (f *Function) Signature() (letters string, required, repeating int) {
 	letters = strings.TrimRight(f.Operands, "*")

@@ -157,7 +157,7 @@ func (x value) member() any {
 	case k == kindDecimal && hasHiddenPlaces(x.t) && int(-x.decimal(nil).Exponent) > scaleOf(x.t): // a document shows them
 		return document.Typed{Type: document.Decimal, Value: x.decimal(nil)}
 	case k == kindDecimal:
-		return document.Typed{Type: document.Decimal, Value: rescale(x.decimal(nil), scaleOf(x.t), halfAway)}
+		return document.Typed{Type: document.Decimal, Value: rescale(x.decimal(nil), min(scaleOf(x.t), ownPlaces(x.decimal(nil), x.t)), halfAway)}
 	case k == kindSigned && int64(x.bits(nil)) > math.MaxUint32:
 		return document.Typed{Type: document.Signed, Value: int64(x.bits(nil))}
 	case k == kindSigned:

@@ -62,6 +62,8 @@ type Param struct {
 	OfRoutine bool
 	// Padding is that of a routine's variable.
 	Padding Padding
+	// Placeholder is nil unless it is a prepared statement's ?.
+	Placeholder *Placeholder
 
 	// Sample is its value in the execution that the plan is being made for. Estimates
 	// may use it freely. Anything that decides an answer must call Constant.
@@ -69,7 +71,8 @@ type Param struct {
 	// Pinned says that the plan is right only for that value.
 	Pinned bool
 
-	within []sql.CharacterSetID // the plan is right only for text that all of these have: see RequireFit
+	within  []sql.CharacterSetID // the plan is right only for text that all of these have: see RequireFit
+	settled bool                 // see Builder.Settle
 }
 
 // Admits reports whether the plan is right for a value of the Param's type.

@@ -62,6 +62,8 @@ func (x value) numberWithin(text string, width int) (string, *Misfit) {
 	if d, ok := x.v.(*apd.Decimal); ok && hasHiddenPlaces(x.t) && int(-d.Exponent) > scaleOf(x.t) {
 		full := d.Text('f')
 		return full[:min(len(full), max(width, len(text)))], nil
+	} else if ok && ownPlaces(d, x.t) < scaleOf(x.t) {
+		return value{d, decimalType(maxPrecision, ownPlaces(d, x.t), false)}.text(), nil
 	} else if kindOf(x.t) != kindFloat {
 		return text, nil
 	} else if f := x.float(nil); f != 0 && (len(text) > width || math.Abs(f) < leastNormal) {

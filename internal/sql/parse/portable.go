@@ -86,6 +86,12 @@ func (s *Statement) InCollation(collation sql.CollationID) *Statement {
 // Collation returns what InCollation was given.
 func (s *Statement) Collation() sql.CollationID { return s.collation }
 
+// IsPrepared reports whether a client prepared the statement, so that its placeholders are no lifted literals. Only such a one has a Collation.
+func (s *Statement) IsPrepared() bool { return s.collation != sql.Collation_Unspecified }
+
+// Options returns those that the statement was parsed with.
+func (s *Statement) Options() sqlparser.ParserOptions { return s.origin.options() }
+
 // Append appends what Decode needs to make the same statement in another process.
 func (s *Statement) Append(dst []byte) []byte {
 	dst = append(dst, byte(s.origin.with(hasDatabase, s.database != nil).with(hasCollation, s.collation != sql.Collation_Unspecified)))

@@ -7,6 +7,7 @@ import (
 	"unique"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/memo"
@@ -39,10 +40,11 @@ type planKey struct {
 	node      any    // in place of text: the address of a part of a routine's syntax tree
 	database  string // the current one
 	settings  unique.Handle[string]
-	collation sql.CollationID // see ownCollation
-	session   uint16          // zero, unless it uses a temporary table
-	limit     int32           // @@sql_select_limit, if limited
-	limited   bool            // the query has been given that as its LIMIT
+	parsed    sqlparser.ParserOptions // which the settings may no longer agree with
+	collation sql.CollationID         // that it was prepared under; none if its placeholders are lifted literals
+	session   uint16                  // zero, unless it uses a temporary table
+	limit     int32                   // @@sql_select_limit, if limited
+	limited   bool                    // the query has been given that as its LIMIT
 	confined  bool
 	onReplica bool // see Databases
 	describe  bool // it is only bound, for the names and types of its columns

@@ -37,13 +37,14 @@ type source struct {
 	key      planKey
 	reusable bool // it may well run again, so its plan is worth keeping
 	stored   bool // it is part of a view or a trigger that is being made
+	prepared bool // see parse.Statement.IsPrepared
 
-	values []any // of its placeholders
-	types  []sql.Type
-	rows   *parse.Rows         // of an abridged INSERT
-	show   *parse.Show         // if ast is its query
-	locals procedure.Variables // nil outside a routine
-
+	values       []any // of its placeholders
+	types        []sql.Type
+	placeholders []expr.Placeholder  // nil, until a prepared statement has been bound once
+	rows         *parse.Rows         // of an abridged INSERT
+	show         *parse.Show         // if ast is its query
+	locals       procedure.Variables // nil outside a routine
 }
 
 // Input is a statement with what it is given.
@@ -53,6 +54,17 @@ type Input struct {
 	Using     []string            // the variables of an EXECUTE, in place of Args
 	Locals    procedure.Variables // of the routine that it is part of, or nil
 	Describe  bool                // it is only to be bound, for the names and types of its columns
+
+	// Wanted has the type of each placeholder's context, or nil, once the statement or a part of it has been described.
+	Wanted []sql.Type
+}
+
+// Want records the type of a placeholder's context. They are counted from 0.
+func (in *Input) Want(placeholder int, t sql.Type) {
+	if in.Wanted == nil {
+		in.Wanted = make([]sql.Type, in.Statement.Params)
+	}
+	in.Wanted[placeholder] = t
 }
 
 // Databases finds a database for the running statement.
@@ -91,7 +103,7 @@ func (pl *Planner) Plan(ctx *sql.Context, in *Input, ast sqlparser.Statement, se
 			src.ast, src.key.limited, src.key.limit = limited, true, int32(selectLimit)
 		}
 	}
-	return pl.plan(ctx, src)
+	return pl.planFor(ctx, in, src)
 }
 
 // PlanExpression is Plan for an expression outside any query, as in SET or IF. The input may have no statement.
@@ -100,13 +112,12 @@ func (pl *Planner) PlanExpression(ctx *sql.Context, in *Input, e *sqlparser.Expr
 	src := source{key: pl.planKey(), locals: in.Locals, reusable: in.Locals != nil}
 	src.key.node = e
 	if in.Statement != nil {
-		src.key.collation = pl.ownCollation(in.Statement)
 		src.reusable = src.reusable || in.Statement.Is(parse.Calls) && in.Statement.Reusable()
-		if src.values, src.types, err = pl.Arguments(ctx, in); err != nil {
+		if err = pl.take(ctx, in, &src); err != nil {
 			return nil, nil, err
 		}
 	}
-	return pl.plan(ctx, src)
+	return pl.planFor(ctx, in, src)
 }
 
 // PlanUnshared is Plan for a caller that will change the plan, as EXPLAIN does.
@@ -139,7 +150,7 @@ func (pl *Planner) Bind(ctx *sql.Context, in *Input, ast sqlparser.Statement, op
 func (pl *Planner) sourceOf(ctx *sql.Context, in *Input, ast sqlparser.Statement) (src source, err error) {
 	st := in.Statement
 	src = source{ast: ast, rows: st.Rows, locals: in.Locals, key: pl.planKey(), reusable: ast == st.AST && (st.Reusable() || in.Locals != nil)}
-	src.key.text, src.key.describe, src.key.collation = st.Text, in.Describe, pl.ownCollation(st)
+	src.key.text = st.Text
 	if st.Text == "" {
 		src.key.node = ast
 	}
@@ -148,20 +159,20 @@ func (pl *Planner) sourceOf(ctx *sql.Context, in *Input, ast sqlparser.Statement
 	} else if do, ok := ast.(*parse.Do); ok {
 		src.ast = do.Query
 	}
-	src.values, src.types, err = pl.Arguments(ctx, in)
+	err = pl.take(ctx, in, &src)
 	return src, err
+}
+
+// take gives a source the arguments of the statement that it is part of, and all else of that statement that shapes a plan.
+func (pl *Planner) take(ctx *sql.Context, in *Input, src *source) (err error) {
+	src.key.parsed, src.key.collation, src.key.describe = in.Statement.Options(), in.Statement.Collation(), in.Describe
+	src.prepared = in.Statement.IsPrepared()
+	src.values, src.types, err = pl.Arguments(ctx, in)
+	return err
 }
 
 func (pl *Planner) planKey() planKey {
 	return planKey{database: pl.Session.GetCurrentDatabase(), settings: pl.Vars.Planning, confined: pl.Access.ConfinedTo() != "", onReplica: pl.Databases.OnReplica()}
-}
-
-// ownCollation returns the collation that a statement was prepared under, if the connection's is another by now.
-func (pl *Planner) ownCollation(st *parse.Statement) sql.CollationID {
-	if st.Collation() == pl.Vars.Collation() {
-		return sql.Collation_Unspecified
-	}
-	return st.Collation()
 }
 
 // Arguments returns the values of a request's placeholders.
@@ -171,6 +182,10 @@ func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []any, types [
 		return nil, nil, sqlerr.WrongArguments.New("Incorrect arguments to EXECUTE: the statement takes %d", n)
 	}
 	values, types = make([]any, n), make([]sql.Type, n)
+	build := expr.Builder{Ctx: ctx}
+	if st := in.Statement; st.IsPrepared() && st.Collation().CharacterSet() == pl.Vars.Collation().CharacterSet() { // or their bytes would change
+		build.Collation = st.Collation()
+	}
 	for i := 0; i < n && err == nil; i++ {
 		switch {
 		case in.Describe:
@@ -179,13 +194,26 @@ func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []any, types [
 			types[i], values[i], err = ctx.GetUserVariable(ctx, in.Using[i])
 			types[i] = typeOrNull(types[i])
 		default:
-			values[i], types[i], err = expr.Argument(ctx, in.Args[i])
+			values[i], types[i], err = build.Argument(in.Args[i])
 		}
 	}
 	if err != nil {
 		return nil, nil, sqlerr.WrongArguments.New("Incorrect arguments to EXECUTE: %v", err)
 	}
 	return values, types, nil
+}
+
+// planFor is plan. It also tells an input that is being described what its placeholders are.
+func (pl *Planner) planFor(ctx *sql.Context, in *Input, src source) (*Query, *expr.Env, error) {
+	q, env, err := pl.plan(ctx, src)
+	if err == nil && in.Describe {
+		for i, p := range q.Params {
+			if p.Placeholder != nil && p.Placeholder.T != nil {
+				in.Want(i, p.Placeholder.T)
+			}
+		}
+	}
+	return q, env, err
 }
 
 func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error) {
@@ -276,16 +304,14 @@ func (pl *Planner) bind(ctx *sql.Context, src source) (*Query, *expr.Env, error)
 
 func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env, err error) {
 	pl.Cache.Planned.Add(1)
-	q, env := &Query{}, &expr.Env{Ctx: ctx, Params: slices.Clip(src.values)}
+	q, env := &Query{}, &expr.Env{Ctx: ctx}
 	names := &resolver{planner: pl, query: q, show: src.show, ofStoredCode: src.stored, presentOnly: src.key.describe && len(src.values) > 0}
 	options := bind.Options{Database: src.key.database, Confined: src.key.confined, Rows: src.rows, AsOf: pl.AsOf}
 	options.Builder = &expr.Builder{Ctx: ctx, Collation: src.key.collation}
 	planning := pl.Memory.Reserve() // the account goes on covering the most that it has held until the statement ends
 	defer planning.Release()
 	options.Hold = func(bytes int64) error { return planning.Add(ctx, bytes) }
-	for i, v := range src.values {
-		options.Params = append(options.Params, &expr.Param{Index: i, T: src.types[i], Null: v == nil || src.key.describe, Sample: v})
-	}
+	options.Params = src.params()
 	params := slices.Clip(options.Params)
 	if src.locals != nil {
 		options.Variable = func(qualifier, name string) *expr.Param {
@@ -294,7 +320,7 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 				return nil
 			}
 			if !slices.Contains(q.locals, local) {
-				q.locals, env.Params = append(q.locals, local), append(env.Params, v.Value)
+				q.locals = append(q.locals, local)
 				params = append(params, &expr.Param{Index: len(params), T: v.Type, OfRoutine: true, Padding: v.Padding, Null: true, Sample: v.Value})
 			}
 			return params[len(src.values)+slices.Index(q.locals, local)]
@@ -308,6 +334,11 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 	}
 	if q.Statement, err = bind.Statement(ctx, names, src.ast, options); err != nil {
 		return nil, nil, err
+	} else if expr.Overrule(src.placeholders) {
+		return pl.resolve(ctx, src)
+	}
+	for _, p := range params {
+		env.Params = append(env.Params, p.Sample)
 	}
 	q.Params, q.Positions = params, positionsOf(src.ast, q.Root, starred)
 	if names.functions != nil {
@@ -318,6 +349,20 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 	}
 	q.Schema, q.Fields = describeResults(ctx, q.Results)
 	return q, env, nil
+}
+
+// params returns a Param for each of the values.
+func (src *source) params() (all []*expr.Param) {
+	if src.prepared && src.placeholders == nil {
+		src.placeholders = make([]expr.Placeholder, len(src.values))
+	}
+	for i, v := range src.values {
+		all = append(all, &expr.Param{Index: i, T: src.types[i], Null: v == nil || src.key.describe, Sample: v})
+		if src.prepared {
+			all[i].Placeholder = &src.placeholders[i]
+		}
+	}
+	return all
 }
 
 // positionsOf adds the targets of an INSERT that lists none to what the stars of a statement stand for.

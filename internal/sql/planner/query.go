@@ -53,6 +53,7 @@ func (q *Query) takes(ctx *sql.Context, src source) (params []any, ok bool) {
 		return nil, false
 	}
 	params = slices.Grow(slices.Clip(src.values), len(q.locals))
+	copied := false
 	for i, p := range q.Params {
 		var t sql.Type
 		if i < len(src.types) {
@@ -65,8 +66,14 @@ func (q *Query) takes(ctx *sql.Context, src source) (params []any, ok bool) {
 			}
 			params, t = append(params, v.Value), v.Type
 		}
-		if !expr.SameType(t, p.T) || !p.Admits(params[i]) {
+		v, changed, ok := p.Takes(ctx, params[i], t)
+		if !ok {
 			return nil, false
+		} else if changed {
+			if !copied { // the next plan may read them otherwise
+				params, copied = slices.Clone(params), true
+			}
+			params[i] = v
 		}
 	}
 	return params, true

@@ -264,7 +264,7 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output.Buffe
 	case *sqlparser.Signal, *parse.GetDiagnostics, *parse.Do, *sqlparser.Set, *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
 		out.Begin(nil, nil)
 		if req.Describe {
-			return nil
+			return describeExpressions(ctx, s.queries.planner, &req.Input)
 		}
 		return s.runWithoutRows(ctx, req)
 	}

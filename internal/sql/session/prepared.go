@@ -6,8 +6,14 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -59,8 +65,32 @@ func (p *preparedStatements) prepare(ctx *sql.Context, prepare *sqlparser.Prepar
 	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
 		return sql.ErrUnsupportedPreparedStatement.New()
 	}
-	p.vars.SetPrepared(name, st.InDatabase(p.state.GetCurrentDatabase()).InCollation(p.vars.Collation()))
+	st = st.InDatabase(p.state.GetCurrentDatabase()).InCollation(p.vars.Collation())
+	if err := sessionOf(ctx).checkNames(ctx, st); err != nil {
+		return err
+	}
+	p.vars.SetPrepared(name, st)
 	return nil
+}
+
+// checkNames describes the statement of a PREPARE, which so fails where the binary protocol's would.
+// If its database is on another node, the error sends the PREPARE there.
+func (s *Session) checkNames(ctx *sql.Context, st *parse.Statement) error {
+	if !isDescribed(st) {
+		return nil
+	}
+	outer := s.run.request
+	req := &request{Input: planner.Input{Statement: st, Describe: true}, time: outer.time, rehearsed: outer.rehearsed}
+	if s.run.depth == 0 {
+		defer func() { outer.rehearsed = req.rehearsed }()
+		_, err := s.dispatch(ctx, req, nil)
+		return err
+	}
+	return s.routines.transact(ctx, idle.statement, func() error {
+		out := output.NewBuffer(s.memory.Account, output.Options{Discarded: true})
+		defer out.Release()
+		return s.runStatement(ctx, req, &out)
+	})
 }
 
 // textOf returns the statement of a PREPARE. As in MySQL, it is read as if it had been sent in the connection's character set.
@@ -140,4 +170,83 @@ func (p *preparedStatements) named(st *parse.Statement) *parse.Statement {
 		return named.AsWrite()
 	}
 	return named
+}
+
+// Description is what is known of a statement before it runs.
+type Description struct {
+	Columns      []*querypb.Field
+	Placeholders []*querypb.Field // none, if any value will do for each, or a node of release 0.3.0 has described it
+}
+
+// Describe returns the description of a statement, without running it.
+func (s *Session) Describe(st *parse.Statement) (d Description, _ error) {
+	if !isDescribed(st) {
+		return d, nil
+	}
+	result, err := s.serve(&request{Input: planner.Input{Statement: st, Describe: true}}, nil)
+	if err != nil {
+		return d, err
+	} else if len(result.EarlierWire) > 0 {
+		d.Placeholders = result.EarlierWire[0].Fields
+	}
+	d.Columns = result.Wire.Fields
+	return d, nil
+}
+
+func isDescribed(st *parse.Statement) bool { return st.Kind == parse.Read || st.Kind == parse.Write }
+
+// withPlaceholders adds to a description the types that this node has found for the placeholders.
+// They go as a result set ahead of the columns, which is how they pass between nodes too.
+func withPlaceholders(ctx *sql.Context, result *Result, wanted []sql.Type) *Result {
+	var placeholders sqltypes.Result
+	for _, t := range wanted {
+		if t == nil {
+			t = (&expr.Builder{Ctx: ctx}).TextType()
+		}
+		placeholders.Fields = append(placeholders.Fields, describe.PlainField(ctx, &sql.Column{Name: "?", Type: t, Nullable: true}))
+	}
+	return &Result{Wire: result.Wire, EarlierWire: []sqltypes.Result{placeholders}}
+}
+
+// describeExpressions finds the types of the placeholders of a statement that returns no rows of its own.
+func describeExpressions(ctx *sql.Context, pl *planner.Planner, in *planner.Input) (err error) {
+	var all []*sqlparser.Expr
+	switch ast := in.Statement.AST.(type) {
+	case *parse.Do:
+		_, _, err = pl.Plan(ctx, in, ast, -1)
+	case *sqlparser.Call:
+		for i := range ast.Params {
+			all = append(all, &ast.Params[i])
+		}
+	case *sqlparser.Set:
+		for _, assignment := range ast.Exprs {
+			if assignment.Scope == sqlparser.SetScope_User {
+				all = append(all, &assignment.Expr)
+			}
+		}
+	}
+	for i := 0; i < len(all) && err == nil; i++ {
+		if parse.Placeholder(*all[i]) == 0 {
+			_, _, err = pl.PlanExpression(ctx, in, all[i])
+		}
+	}
+	return err
+}
+
+// describeCall gives each placeholder that is an argument the type of its parameter.
+func (h *routineHost) describeCall(ctx *sql.Context, req *request, ast *sqlparser.Call) error {
+	_, spec, _, err := h.findProcedure(ctx, ast)
+	if err != nil {
+		return err
+	}
+	for i, p := range spec.Params {
+		if n := parse.Placeholder(ast.Params[i]); n > 0 {
+			t, err := bind.DeclaredType(p.Type, h.vars.Collation())
+			if err != nil {
+				return err
+			}
+			req.Want(n-1, expr.ContextOf(t, expr.AsSent).T)
+		}
+	}
+	return describeExpressions(ctx, h.queries.planner, &req.Input)
 }

@@ -52,8 +52,7 @@ type routineHost struct {
 func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out *output.Buffer) (err error) {
 	if req.Describe {
 		out.Begin(nil, nil)
-		_, _, _, err := h.findProcedure(ctx, ast)
-		return err
+		return h.describeCall(ctx, req, ast)
 	}
 	var (
 		d         *storage.Database
@@ -121,7 +120,9 @@ func (h *routineHost) answerCall(ctx *sql.Context, out *output.Buffer, result pr
 		out.AddOK(result.OK)
 		return nil
 	}
-	return out.AddResultSets(ctx, result)
+	err = out.AddResultSets(ctx, result)
+	out.Batch.Wire.RowsAffected = uint64(count.Load())
+	return err
 }
 
 func (h *routineHost) wasCalled(d *storage.Database) func(name string) bool {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
-	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
@@ -236,18 +235,6 @@ func (s *Session) Execute(st *parse.Statement, args []sqltypes.Value, stream fun
 	return s.serve(&request{Input: planner.Input{Statement: st, Args: args}}, stream)
 }
 
-// Describe returns the columns that a statement would return, without running it.
-func (s *Session) Describe(st *parse.Statement) ([]*querypb.Field, error) {
-	if st.Kind != parse.Read && st.Kind != parse.Write {
-		return nil, nil
-	}
-	result, err := s.serve(&request{Input: planner.Input{Statement: st, Describe: true}}, nil)
-	if err != nil {
-		return nil, err
-	}
-	return result.Wire.Fields, nil
-}
-
 // Use makes a database the current one.
 func (s *Session) Use(name string) error {
 	_, err := s.Execute(parse.Use(name), nil, nil)
@@ -429,7 +416,11 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 	if err != nil {
 		return nil, err
 	}
-	return s.transact(ctx, req, stream)
+	result, err := s.transact(ctx, req, stream)
+	if err == nil && req.Wanted != nil {
+		result = withPlaceholders(s.template, result, req.Wanted)
+	}
+	return result, err
 }
 
 // syncAccount is Engine.Sync, and ends the session if its account does not exist.

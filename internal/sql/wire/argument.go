@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
@@ -149,8 +148,7 @@ func stringArgument(sent querypb.Type, raw []byte, encoding variable.Encoding) s
 		return sqltypes.MakeTrusted(sent, raw)
 	case isText && encoding != variable.UTF8:
 		return sqltypes.NewVarChar(encoding.Decode(string(raw)))
-	case isText && utf8.Valid(raw):
-		// Only the BLOB types mean bytes, though some drivers send those as strings too.
+	case isText: // some drivers send bytes so too, which only the placeholder's context can tell
 		return sqltypes.MakeTrusted(sqltypes.VarChar, raw)
 	}
 	return sqltypes.MakeTrusted(sqltypes.VarBinary, raw)

@@ -150,11 +150,11 @@ func (c *client) listFields(arguments []byte) error {
 	if err != nil {
 		return err
 	}
-	fields, err := s.Describe(st)
+	described, err := s.Describe(st)
 	if err != nil {
 		return err
 	}
-	for _, field := range fields {
+	for _, field := range described.Columns {
 		c.endPacket(appendString(c.appendColumn(c.beginPacket(), field), ""))
 	}
 	c.endRows(0, s.ReportedWarnings())

@@ -107,7 +107,7 @@ func (c *client) sendResult(result *session.Result, warnings uint16) error {
 	}
 	err := c.endSet(&result.Wire, warnings)
 	if err == nil && r.ofCall {
-		c.sendOK(&sqltypes.Result{}, warnings)
+		c.sendOK(&sqltypes.Result{RowsAffected: result.Wire.RowsAffected}, warnings)
 	}
 	return err
 }

@@ -22,8 +22,8 @@ var (
 	errUnknownStatement = sqlerr.Code{Number: 1243, State: "HY000"}
 	errStrayLongData    = sqlerr.WrongArguments.New("Incorrect arguments to COM_STMT_SEND_LONG_DATA")
 
-	// placeholder describes every parameter.
-	placeholder = &querypb.Field{Name: "?", Type: sqltypes.VarBinary, Charset: uint32(sql.Collation_binary)}
+	// anyValue describes a parameter that has no context.
+	anyValue = &querypb.Field{Name: "?", Type: sqltypes.VarChar, Charset: uint32(sql.Collation_utf8mb4_0900_ai_ci)}
 )
 
 // statements are those that a connection has prepared.
@@ -87,7 +87,7 @@ func (c *client) keptBytes() int64 { return c.statements.bytes + c.cursors.bytes
 func (c *client) prepare(text []byte) error {
 	s := c.session.Load()
 	defer s.FinishStatement()
-	st, fields, err := c.describe(string(text))
+	st, described, err := c.describe(string(text))
 	c.updateStatus()
 	if err != nil {
 		return err
@@ -95,37 +95,38 @@ func (c *client) prepare(text []byte) error {
 	// | 0 | statement uint32 | columns uint16 | parameters uint16 | 0 | warnings uint16 |
 	le := binary.LittleEndian
 	out := le.AppendUint32(append(c.beginPacket(), mysql.OKPacket), c.statements.add(st).id)
-	c.endPacket(append(le.AppendUint16(le.AppendUint16(out, uint16(len(fields))), uint16(st.Params)), 0, 0, 0))
+	c.endPacket(append(le.AppendUint16(le.AppendUint16(out, uint16(len(described.Columns))), uint16(st.Params)), 0, 0, 0))
 	if st.Params > 0 {
-		for range st.Params {
-			c.sendColumns(placeholder)
+		c.sendColumns(described.Placeholders...)
+		for range st.Params - len(described.Placeholders) {
+			c.sendColumns(anyValue)
 		}
 		c.endColumns(0)
 	}
-	if len(fields) > 0 {
-		c.sendColumns(fields...)
+	if len(described.Columns) > 0 {
+		c.sendColumns(described.Columns...)
 		c.endColumns(0)
 	}
 	return nil
 }
 
-// describe parses a statement, finds its columns, and makes room to keep it.
-func (c *client) describe(text string) (*parse.Statement, []*querypb.Field, error) {
+// describe parses a statement, finds the types of its columns and placeholders, and makes room to keep it.
+func (c *client) describe(text string) (_ *parse.Statement, described session.Description, _ error) {
 	if len(c.statements.byID) >= session.MaxPrepared {
-		return nil, nil, sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", session.MaxPrepared)
+		return nil, described, sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", session.MaxPrepared)
 	}
 	s := c.session.Load()
 	st, err := s.Prepare(text)
 	if err != nil {
-		return nil, nil, err
+		return nil, described, err
 	} else if st.Params > math.MaxUint16 {
-		return nil, nil, sqlerr.TooManyParams.New("Prepared statement contains too many placeholders")
+		return nil, described, sqlerr.TooManyParams.New("Prepared statement contains too many placeholders")
 	}
-	fields, err := s.Describe(st)
+	described, err = s.Describe(st)
 	if err != nil {
-		return nil, nil, err
+		return nil, described, err
 	}
-	return st, fields, s.KeepPrepared(c.keptBytes() + st.Bytes())
+	return st, described, s.KeepPrepared(c.keptBytes() + st.Bytes())
 }
 
 func (c *client) executePrepared(arguments []byte) error {

@@ -103,11 +103,15 @@ func (a answer) String() string {
 }
 
 // ask runs a statement. It rolls a write back.
-func (c *client) ask(s statement) (a answer) {
+func (c *client) ask(s statement) answer {
 	text, args := c.dialect(s.String()), []any(nil)
 	if c.prepares {
 		text, args = s.prepared()
 	}
+	return c.run(s, text, args)
+}
+
+func (c *client) run(s statement, text string, args []any) (a answer) {
 	if s.targets == nil {
 		return c.query(s.ordered(), text, args...)
 	}

@@ -84,7 +84,7 @@ func (r *trial) run() {
 	r.must(r.load(r.db, r.mySQL != nil))
 	for shape := 0; shape < shapesPerSeed && !r.enough(); shape++ {
 		st := r.fruitfulStatement()
-		ways := []way{{"optimized", "", r.plain.ask}, {"prepared", "", r.prepared.ask}, r.skipping(r.somePasses()), r.spilling(int64(100 << r.IntN(7)))}
+		ways := []way{{name: "optimized", ask: r.plain.ask}, r.preparing(), r.skipping(r.somePasses()), r.spilling(int64(100 << r.IntN(7)))}
 		r.add("shapes")
 		sound := true
 		for draw := 0; draw < drawsPerShape && sound; draw++ {
@@ -148,7 +148,7 @@ func (r *trial) check(st statement, ways []way) bool {
 	want := r.unoptimized.ask(st)
 	switch {
 	case isFault(want):
-		return r.fail(st, way{"unoptimized", "", r.unoptimized.ask}, func(st statement) bool { return isFault(r.unoptimized.ask(st)) })
+		return r.fail(st, way{name: "unoptimized", ask: r.unoptimized.ask}, func(st statement) bool { return isFault(r.unoptimized.ask(st)) })
 	case want.err != nil:
 		r.add("statements that fail with error %d", want.code())
 	case st.targets != nil:
@@ -157,15 +157,19 @@ func (r *trial) check(st statement, ways []way) bool {
 		r.add("statements that return rows")
 	}
 	for _, w := range ways {
+		want := want
+		if w.reference != nil {
+			want = w.reference(st)
+		}
 		switch got := w.ask(st); {
-		case got.equals(want):
+		case got.equals(want) && !isFault(got):
 			r.add("%s: same", w.name)
 		case dependsOnPlan(got, want):
 			r.add("%s: excused, as error %d depends on which rows are evaluated", w.name, max(got.code(), want.code()))
 		default:
 			return r.fail(st, w, func(st statement) bool {
-				a, b := w.ask(st), r.unoptimized.ask(st)
-				return !a.equals(b) && a.code() == got.code() && b.code() == want.code()
+				a, b := w.ask(st), r.referenceFor(w, st)
+				return (!a.equals(b) || isFault(a)) && a.code() == got.code() && b.code() == want.code()
 			})
 		}
 	}
@@ -196,5 +200,5 @@ func (r *trial) report(db *schema, st statement, w way) {
 	r.failures.Add(1)
 	r.add("%s: WRONG", w.name)
 	script := each(db.script(true), func(text string) string { return fmt.Sprintf("%.1500s;\n", text) })
-	r.t.Errorf("wrong answer (%s %s)\n%s%v;\nunoptimized: %v\n%s: %v", w.name, w.detail, strings.Join(script, ""), st.node, r.unoptimized.ask(st), w.name, w.ask(st))
+	r.t.Errorf("wrong answer (%s %s)\n%s%v;\nunoptimized: %v\n%s: %v", w.name, w.detail, strings.Join(script, ""), st.node, r.referenceFor(w, st), w.name, w.ask(st))
 }

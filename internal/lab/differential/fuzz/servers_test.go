@@ -20,6 +20,7 @@ type servers struct {
 	cold   *host.Node // if it is not nil, tables are checkpointed and every read goes to the store
 	// plain runs statements as an application would.
 	plain, prepared, unoptimized, partial *client
+	references                            int // see preparing
 
 	controls
 }
@@ -91,18 +92,36 @@ func loadInto(db *schema, clients ...*client) error {
 type way struct {
 	name, detail string
 	ask          func(statement) answer
+	reference    func(statement) answer // nil, if it must answer as the unoptimised text does
+}
+
+func (s *servers) referenceFor(w way, st statement) answer {
+	if w.reference != nil {
+		return w.reference(st)
+	}
+	return s.unoptimized.ask(st)
+}
+
+// preparing has its own reference, since a placeholder has the type of its context, and a literal its own.
+// That is the same statement, prepared, unoptimised, and under a text that no cached plan has.
+func (s *servers) preparing() way {
+	return way{name: "prepared", ask: s.prepared.ask, reference: func(st statement) answer {
+		s.references++
+		text, args := st.prepared()
+		return s.unoptimized.run(st, fmt.Sprint(text, " /* ", s.references, " */"), args)
+	}}
 }
 
 func (s *servers) skipping(passes []string) way {
 	set := fmt.Sprintf("set varve_skip_optimizer_passes = '%s'", strings.Join(passes, ","))
-	return way{"some passes", set, func(st statement) answer {
+	return way{name: "some passes", detail: set, ask: func(st statement) answer {
 		s.must(s.partial.exec(set))
 		return s.partial.ask(st)
 	}}
 }
 
 func (s *servers) spilling(bytes int64) way {
-	return way{"spilling", fmt.Sprint(bytes, " bytes"), func(st statement) answer {
+	return way{name: "spilling", detail: fmt.Sprint(bytes, " bytes"), ask: func(st statement) answer {
 		s.engine.SetOperatorBytes(bytes)
 		defer s.engine.SetOperatorBytes(sqltest.WorkBytes / 8)
 		return s.plain.ask(st)

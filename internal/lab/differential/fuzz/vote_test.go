@@ -38,7 +38,7 @@ func (r *trial) checkWithMySQL(st statement, ours answer) bool {
 			r.t.Logf("excused, as %s\n%s;\n%v;\nours: %v\nMySQL: %v", why, strings.Join(db.script(false), ";\n"), st.node, ours, r.mySQL.ask(st))
 		}
 	} else {
-		r.report(db, st, way{"MySQL", "", r.mySQL.ask})
+		r.report(db, st, way{name: "MySQL", ask: r.mySQL.ask})
 		r.t.Logf("MariaDB: %v\nSQLite: %v", mariaDB, sqlite)
 	}
 	r.must(r.load(r.db, true))
