@@ -82,6 +82,9 @@ func (d *Database) whileStoreAnswers(statement *sql.Context, tx *txn.Txn, work f
 	return txn.WhileStoreAnswers(statement, d.m.DB(), tx.StoreTimeout(), func(ctx context.Context) error { return work(statement.WithContext(ctx)) })
 }
 
+// errOutdatedJob replaces the failure of a resumed job, which may be about a row that was gone before the statement began.
+var errOutdatedJob = fmt.Errorf("%w: a resumed job has failed", txn.ErrConflict)
+
 func (b *build) fill(ctx *sql.Context, tx *txn.Txn) error {
 	inline, sorted, err := b.chooseMethod(ctx)
 	if err != nil {
@@ -105,9 +108,13 @@ func (b *build) fill(ctx *sql.Context, tx *txn.Txn) error {
 	if err := b.setTargets(ctx, record.Indexes, targets); err != nil {
 		return err
 	}
+	resumed := b.db.m.DB().Baseline(uint64(id)) != nil
 	err = b.runJob(ctx, tx, id, sorted)
 	if err != nil {
 		b.db.abandonUnlessInterrupted(ctx, tx, id, err)
+		if resumed && ctx.Err() == nil && !isTransient(err) && !isOutOfMemory(err) {
+			return errOutdatedJob // so the statement starts again, with a new job
+		}
 		return b.explain(ctx, err)
 	}
 	return finishJob(ctx, tx, id)

@@ -203,6 +203,18 @@ func TestTheSameStatementResumesAJob(t *testing.T) {
 	}
 }
 
+func TestAResumedJobJudgesOnlyTheRowsThatAreThere(t *testing.T) {
+	for deleted, want := range map[int]string{7: fmt.Sprint("ok ", bigRows-1), 8: "error 1062"} {
+		withSortedJobs(t, func(f *fixture, _ *simstore.Store) {
+			f.exec(fmt.Sprint("update t set u = 7 where id = ", bigRows-1)) // which only the merge of the runs finds
+			f.interruptJob("reading rows")
+			f.exec(fmt.Sprint("delete from t where id = ", deleted))
+			f.expect(longRewrite, want)
+			f.expectNoJob()
+		})
+	}
+}
+
 // Every row begins with the same time, so rows that two sessions had converted in different ways would differ.
 func TestARewriteIsResumedOnlyWhereItsRowsWouldBeTheSame(t *testing.T) {
 	const toDatetime = "alter table t modify at datetime"
