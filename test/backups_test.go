@@ -462,3 +462,11 @@ func TestACommandGivesUpOnANodeThatIsPausedDuringItsCall(t *testing.T) {
 	defer s.Kill()
 	s.follow("has stopped answering", []string{"backup", "shop", "--follow", "--to", "s3://west/?endpoint=" + vault.URL})
 }
+
+func TestACheckComputesAVirtualColumnAsANodeDoes(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.commit("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, born VARCHAR(20), day DATE AS (DATE(born)), KEY (day))",
+		"INSERT IGNORE INTO d.t (id, born) VALUES (1, '1980-00-00')")
+	s.varve(0, "1 rows.*no corruption", "check", "d", "--store", s.rig.StoreURL)
+}

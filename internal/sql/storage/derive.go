@@ -157,7 +157,7 @@ func (b *build) mapper(statement *sql.Context) job.Mapper {
 		d := derivation{blobs: BlobSource(b.db.m.DB().ReadBlob), uploader: batch.Uploads, emit: func(e job.Entry) { emit(i, e) }}
 		switch {
 		case b.reshaper == nil: // an index must not depend on the settings of who builds it
-			d.ctx, d.asWriter = w.adopt(sql.NewContext(ctx)), w.adopt(settings.newContext(ctx))
+			d.ctx, d.asWriter = w.adopt(defaultContext(ctx)), w.adopt(settings.newContext(ctx))
 		case needsSession:
 			d.ctx = statement.WithContext(ctx)
 		default:

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -150,6 +152,13 @@ func NeutralContext(ctx *sql.Context) *sql.Context {
 	neutral.SetSessionVariable(neutral, sql.SqlModeSessionVar, neutralMode)
 	neutral.SetSessionVariable(neutral, "collation_connection", catalog.DefaultCollation.Name())
 	return neutral
+}
+
+// defaultContext has a new cluster's sql_mode. A bare context has the global one on a node, and the library's in any other process.
+func defaultContext(ctx context.Context) *sql.Context {
+	fresh := sql.NewContext(ctx)
+	fresh.SetSessionVariable(fresh, sql.SqlModeSessionVar, sqlmode.Default)
+	return fresh
 }
 
 // Default implements plan.Writable.

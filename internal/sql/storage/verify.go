@@ -72,7 +72,7 @@ type Verifier struct {
 // NewVerifier checks the schema.
 func NewVerifier(ctx context.Context, view View, blobs BlobSource) (*Verifier, error) {
 	v := &Verifier{
-		ctx: sql.NewContext(ctx), view: view, blobs: blobs,
+		ctx: defaultContext(ctx), view: view, blobs: blobs,
 		owned: map[catalog.ID]bool{0: true}, indexes: map[catalog.ID]*index{}, rules: map[*layout]*rowRules{}, sum: newTallies(),
 	}
 	if err := each(view.Scan(ctx, catalog.Entries, kv.Ascending), v.checkEntry); err != nil {

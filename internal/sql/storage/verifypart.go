@@ -61,7 +61,7 @@ type VerifierPart struct {
 
 // NewPart returns a part that has seen no keys.
 func (v *Verifier) NewPart(ctx context.Context) *VerifierPart {
-	return &VerifierPart{newTallies(), v, sql.NewContext(ctx)}
+	return &VerifierPart{newTallies(), v, defaultContext(ctx)}
 }
 
 // Add takes in one key. It passes over any that is not a row or an entry of an index.
