@@ -17,6 +17,7 @@ import (
 	clusterversion "github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/btree"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/ledger"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/pack"
@@ -59,6 +60,18 @@ type Namer func(ctx context.Context, state Reader, span kv.Span) []Subject
 
 // RestoreCure is the cure for data that cannot be rebuilt.
 const RestoreCure = "put the object back, or use varve restore to make a copy of the database as of now"
+
+// backupCure replaces RestoreCure for a page that the kept log cannot make anew.
+const backupCure = "put the object back, or use varve recover on a backup, since no restore of this database can rebuild the page"
+
+// isBeyondRestore reports whether a corrupt page is known to be older than the history, or than some pages that were ingested.
+func (d *DB) isBeyondRestore(ctx context.Context, corruption *base.CorruptionError) bool {
+	t, err := d.Timeline(ctx)
+	return err == nil && slices.ContainsFunc(append(d.Ancestors(), d.ID()), func(owner base.DatabaseID) bool {
+		id, ok := layout.ParseShared(owner, corruption.Object)
+		return ok && !t.CanAvoid(id)
+	})
+}
 
 // Unnamed is the Namer for a database whose keys nobody has explained.
 func Unnamed(context.Context, Reader, kv.Span) []Subject {
@@ -129,8 +142,11 @@ func (s *Snapshot) explain(ctx context.Context, err error) error {
 	if len(subjects) == 0 {
 		return err
 	}
-	for _, subject := range subjects {
-		s.version.db.noteCorruption(subject, corruption)
+	for i := range subjects {
+		if !subjects[i].Derived && s.version.db.isBeyondRestore(ctx, corruption) {
+			subjects[i].Cure = strings.Replace(subjects[i].Cure, RestoreCure, backupCure, 1)
+		}
+		s.version.db.noteCorruption(subjects[i], corruption)
 	}
 	explained := *corruption
 	explained.Advice = subjects[0].Advice()

@@ -56,7 +56,8 @@ func (d *DB) readers() []manifest.Hold {
 	d.env.mu.Lock()
 	defer d.env.mu.Unlock()
 	for _, v := range append(slices.Clip(d.env.superseded), d.current.Load()) {
-		if v.db == d && v.refs.Load() > 0 {
+		// A replica on this node has been promoted, and so has no stream through which to hold anything.
+		if (v.db == d || v.replica != nil && v.replica.ID() == d.ID()) && v.refs.Load() > 0 {
 			hold := manifest.Onward(v.checkpoint)
 			hold.Last = v.last
 			holds = append(holds, hold)

@@ -1,8 +1,10 @@
 package db_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,6 +66,23 @@ func TestARestoreAvoidsAPageThatAnEarlierOwnerFoundCorrupt(t *testing.T) {
 			}
 			restored, _ := t.restoreNow()
 			t.wantAll(restored)
+		})
+	}
+}
+
+func TestARestoreIsAdvisedOnlyIfItCanRebuildThePage(t *testing.T) {
+	for ingests, cure := range map[bool]string{false: "use varve restore", true: "use varve recover"} {
+		withLostLeaf(t, cure, func(t *table, remove bool) {
+			if ingests {
+				in, err := t.Ingest(t.Context())
+				t.must(err)
+				t.must(errors.Join(in.Write(set("~", "loaded").Writes), in.Finish(t.Context())))
+				in.Close()
+			}
+			t.lose(remove, t.env("second"))
+			if got := t.Corruption()[0].Err.Advice; !strings.Contains(got, cure) {
+				t.Errorf("the advice is %q", got)
+			}
 		})
 	}
 }

@@ -210,7 +210,7 @@ func (w *world) collect(d *db.DB) {
 }
 
 func TestCollectorSparesAReplicasReaderOrThatFailsCleanly(t *testing.T) {
-	for _, how := range []string{"held", "held by the next owner", "cut off", "finished"} {
+	for _, how := range []string{"held", "held by the next owner", "promoted", "cut off", "finished"} {
 		t.Run(how, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				d := w.open("a", db.Options{})
@@ -225,6 +225,12 @@ func TestCollectorSparesAReplicasReaderOrThatFailsCleanly(t *testing.T) {
 					cut()
 					d = w.open("b", db.Options{})
 					w.connect(d, standby, nil)
+				case "promoted":
+					cut()
+					promoted, err := standby.Promote(w.Context(), db.HandoverState{}, nil)
+					w.must(err)
+					d = promoted
+					defer d.Abort()
 				case "cut off":
 					cut()
 				case "finished":

@@ -159,7 +159,7 @@ func (t Timeline) Route(ctx context.Context, at base.Timestamp, avoid ...base.Ob
 func lastBefore(checkpoints []ledger.Checkpoint, packs []base.ObjectID) ledger.Checkpoint {
 	for _, oldest := range slices.SortedFunc(slices.Values(packs), base.ObjectID.Compare) {
 		for _, c := range slices.Backward(checkpoints) {
-			if carry := c.Ledger.Carry; c.Number == 0 || !carry.IsZero() && carry.Pack.Compare(oldest) < 0 {
+			if precedes(c, oldest) {
 				return c
 			}
 			if c.Ingests() {
@@ -168,6 +168,15 @@ func lastBefore(checkpoints []ledger.Checkpoint, packs []base.ObjectID) ledger.C
 		}
 	}
 	return checkpoints[len(checkpoints)-1]
+}
+
+func precedes(c ledger.Checkpoint, pack base.ObjectID) bool {
+	return c.Number == 0 || !c.Ledger.Carry.IsZero() && c.Ledger.Carry.Pack.Compare(pack) < 0
+}
+
+// CanAvoid reports whether a Route to the present can make a pack's pages anew.
+func (t Timeline) CanAvoid(pack base.ObjectID) bool {
+	return precedes(lastBefore(t.Checkpoints, []base.ObjectID{pack}), pack)
 }
 
 // Covering returns a checkpoint that will include all that m has archived. The
