@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -46,4 +47,14 @@ func (c *Client) ReserveNumber(ctx context.Context, number uint32, holder string
 // DiscardOldReservation deletes one whose term is long past. A later Probe deletes any that it misses.
 func (c *Client) DiscardOldReservation(ctx context.Context, number uint32) {
 	c.unwatched().discard(ctx, []string{numberName(number, c.clock.Wall().Add(-2*NumberTerm))})
+}
+
+// ReserveTag reserves for ever a part of the values of UUID_SHORT(), and returns false if that has been done before.
+func (c *Client) ReserveTag(ctx context.Context, tag uint64) (bool, error) {
+	holder := rand.Text()
+	err := c.Create(WithPriority(ctx, PriorityLog), fmt.Sprintf("system/tag/%06x", tag), codec.End(append(reservationFormat.Begin(len(holder)), holder...)), nil)
+	if errors.Is(err, ErrExists) {
+		return false, nil
+	}
+	return err == nil, err
 }

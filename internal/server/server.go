@@ -468,7 +468,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 		HotRows:      cfg.HotRows,
 		QueueHotRows: cfg.QueueHotRows,
 		Activity:     p.gatherer.Activity, StatisticsBytes: shares.statistics,
-		Spill: openSpill(cfg),
+		Spill: openSpill(cfg), Store: p.lifecycleManager.Env.Store,
 	})
 	p.onClose(p.engine.Close)
 	p.hasSQL.Store(true)

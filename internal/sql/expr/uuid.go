@@ -1,11 +1,14 @@
 package expr
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // MySQL keeps the values of UUID_SHORT() apart by each server's server_id, which all of Varve's nodes share.
@@ -13,16 +16,35 @@ import (
 //
 //	| milliseconds since 2020: 42 bits | tag: 22 bits |
 //
-// A process that is asked more than once in a millisecond counts on ahead of its clock. Two
-// processes can give the same value only if they drew the same tag, as one pair in four million does.
+// A process that is asked more than once in a millisecond counts on ahead of its clock, by any distance.
+// So before its first value it has the store reserve its tag, for ever.
 type shortUUIDs struct {
 	tag  uint64
 	last ticker
 }
 
+// TagReserver is a session that can reserve a tag. It returns false if another process has done so.
+type TagReserver interface {
+	ReserveTag(ctx context.Context, tag uint64) (bool, error)
+}
+
 const tagBits = 22
 
-func newShortUUIDs() *shortUUIDs { return &shortUUIDs{tag: rand.Uint64N(1 << tagBits)} }
+// reservedUUIDs returns the process's generator. Sessions that race each reserve a tag, and all use the first.
+func reservedUUIDs(ctx context.Context, process *atomic.Pointer[shortUUIDs], reserver TagReserver) (*shortUUIDs, error) {
+	const tries = 100
+	for try := 0; process.Load() == nil; try++ {
+		tag := rand.Uint64N(1 << tagBits)
+		if reserved, err := reserver.ReserveTag(ctx, tag); err != nil {
+			return nil, err
+		} else if reserved {
+			process.CompareAndSwap(nil, &shortUUIDs{tag: tag})
+		} else if try == tries {
+			return nil, sqlerr.OutOfResources.New("UUID_SHORT() has no values left in this store")
+		}
+	}
+	return process.Load(), nil
+}
 
 func (u *shortUUIDs) next(now time.Time) uint64 {
 	return u.last.advance(now.Sub(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)).Milliseconds())<<tagBits | u.tag
@@ -40,7 +62,7 @@ func (t *ticker) advance(reading int64) uint64 {
 	}
 }
 
-var processUUIDs = newShortUUIDs()
+var processUUIDs atomic.Pointer[shortUUIDs]
 
 // Drawer is a session that gives a replayed statement the numbers that it drew from a counter the first time.
 type Drawer interface {
@@ -60,7 +82,17 @@ func (a *Arguments) draw(next func() uint64) uint64 {
 }
 
 func shortUUID(a *Arguments) any {
-	return a.draw(func() uint64 { return processUUIDs.next(time.Now()) })
+	reserver, ok := a.Env.Ctx.Session.(TagReserver)
+	if !ok {
+		a.Fail(sqlerr.Unsupported.New("UUID_SHORT() is not supported here"))
+		return nil
+	}
+	uuids, err := reservedUUIDs(a.Env.Ctx, &processUUIDs, reserver)
+	if err != nil {
+		a.Fail(err)
+		return nil
+	}
+	return a.draw(func() uint64 { return uuids.next(time.Now()) })
 }
 
 var uuidClock ticker

@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -15,6 +17,24 @@ func TestProcessesThatStartTogetherGiveDifferentShortUUIDs(t *testing.T) {
 				t.Fatalf("%d follows %d", n, last)
 			}
 			seen[n], last = true, n
+		}
+	}
+}
+
+// grudging reserves only the third tag that it is offered.
+type grudging []uint64
+
+func (g *grudging) ReserveTag(_ context.Context, tag uint64) (bool, error) {
+	*g = append(*g, tag)
+	return len(*g) == 3, nil
+}
+
+func TestAProcessUsesOnlyATagThatItHasReserved(t *testing.T) {
+	var process atomic.Pointer[shortUUIDs]
+	var offered grudging
+	for range 2 {
+		if got, err := reservedUUIDs(t.Context(), &process, &offered); err != nil || len(offered) != 3 || got.tag != offered[2] {
+			t.Fatalf("it offered %v, and got %v", offered, err)
 		}
 	}
 }

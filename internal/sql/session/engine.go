@@ -28,6 +28,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/feed"
 	"github.com/varvedb/varve/internal/sql/forward"
@@ -83,6 +84,8 @@ type Config struct {
 	Activity ActivitySource
 	// StatisticsBytes bounds the memory that statistics of statements take.
 	StatisticsBytes int64
+	// Store, unless it is nil, reserves the tag of UUID_SHORT().
+	Store *objstore.Client
 	// Now gives the time of day at the start of a statement. The default is the machine's.
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -92,6 +95,7 @@ type Config struct {
 type Engine struct {
 	log           *slog.Logger
 	system        *system.Cache
+	store         *objstore.Client
 	catalog       *tenant.Catalog
 	grants        *account.Tables
 	globals       *variable.Globals
@@ -144,10 +148,10 @@ func NewEngine(cfg Config) *Engine {
 	variable.Define()
 	variable.ShowReadOnlyFrom(cfg.System)
 	e := &Engine{
-		retention:    cfg.Retention,
-		now:          cfg.Now,
-		log:          cfg.Logger,
-		system:       cfg.System,
+		retention: cfg.Retention,
+		now:       cfg.Now,
+		log:       cfg.Logger,
+		system:    cfg.System, store: cfg.Store,
 		globals:      variable.NewGlobals(cfg.System, cfg.Logger),
 		cluster:      cfg.Cluster,
 		shares:       cmp.Or(cfg.Shares, quota.New(quota.Limits{})),
