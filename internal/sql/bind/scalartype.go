@@ -46,6 +46,8 @@ func (t translator) cast(e sqlparser.Expr, to *sqlparser.ConvertType) (_ expr.Ex
 	declared := sqlparser.ColumnType{Type: name, Length: to.Length, Scale: to.Scale}
 	if name == "signed" || name == "unsigned" {
 		declared.Type, declared.Unsigned = "bigint", name == "unsigned"
+	} else if name == "real" && sql.LoadSqlMode(t.build.Ctx).ModeEnabled(sql.RealAsFloat) {
+		declared.Type = "float"
 	}
 	target, err := DeclaredType(declared, sql.Collation_Default)
 	if err != nil {

@@ -203,5 +203,6 @@ func warnings(ctx *sql.Context, onlyErrors bool) (rows []row, count int) {
 			rows = append(rows, row{w.Level, w.Code, strings.ToValidUTF8(w.Message, "?")}) // it may quote bytes
 		}
 	}
-	return rows, count
+	most, _ := ctx.GetSessionVariable(ctx, "max_error_count")
+	return rows[:min(int64(len(rows)), most.(int64))], count
 }

@@ -64,8 +64,9 @@ const (
 	Withheld          // a reply to a Request that was Held has yet to be confirmed
 	MustWrite         // the statement was not run, and is to be sent again as parse.Statement.AsWrite makes it
 
-	// A node of release 0.3.0 ignores this, and never sets it.
-	OpensNothing // the statement is a CALL that has failed, and would have left no transaction open anyway
+	// A node of release 0.3.0 ignores these, and never sets them.
+	SparedTemporary // the transaction has changed no temporary table
+	OpensNothing    // the statement is a CALL that has failed, and would have left no transaction open anyway
 
 	// This needs version.Release040.
 	MomentIsAge // State.Moment is how many microseconds ago the client asked for a snapshot of no database, so that clocks need not agree

@@ -93,6 +93,10 @@ func (g *grammar) queryAfter(with *sqlparser.With) sqlparser.SelectStatement {
 	if *lock == nil || (*lock).Type == "" {
 		*lock = g.lock()
 	}
+	if inner := lastLock(q); inner != lock && (*lock).Type != "" {
+		g.require(*inner == nil || (*inner).Type == "")
+		*inner, *lock = *lock, &sqlparser.Lock{}
+	}
 	g.into(into)
 	return q
 }
@@ -117,6 +121,24 @@ func (g *grammar) staysApart(q sqlparser.SelectStatement, afterWith, doubled boo
 	return own.Limit != nil || own.OrderBy != nil && g.sees("order") || !doubled && (own.OrderBy != nil || own.With != nil || rollsUp)
 }
 
+// lastLock returns where a locking clause after a query belongs. As in MySQL that is its last block, even in parentheses.
+func lastLock(q sqlparser.SelectStatement) **sqlparser.Lock {
+	switch q := q.(type) {
+	case *sqlparser.ParenSelect:
+		return lastLock(q.Select)
+	case *sqlparser.Select:
+		if inner := impliedQuery(q); inner != nil {
+			return lastLock(inner)
+		}
+	case *sqlparser.SetOp:
+		if _, isBlock := q.Right.(*sqlparser.Select); !isBlock {
+			return lastLock(q.Right)
+		}
+	}
+	_, lock := lastClauses(q)
+	return lock
+}
+
 func lastClauses(q sqlparser.SelectStatement) (**sqlparser.Into, **sqlparser.Lock) {
 	if op, ok := q.(*sqlparser.SetOp); ok {
 		return &op.Into, &op.Lock
@@ -134,6 +156,19 @@ func selectAll(rows sqlparser.SimpleTableExpr) *sqlparser.Select {
 		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}},
 		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: rows, As: sqlparser.NewTableIdent(ImpliedAlias)}},
 	}
+}
+
+// impliedQuery returns the query that selectAll has made a block of, or nil.
+func impliedQuery(block *sqlparser.Select) sqlparser.SelectStatement {
+	if len(block.From) != 1 {
+		return nil
+	}
+	if from, ok := block.From[0].(*sqlparser.AliasedTableExpr); ok && from.As.String() == ImpliedAlias {
+		if rows, ok := from.Expr.(*sqlparser.Subquery); ok {
+			return rows.Select
+		}
+	}
+	return nil
 }
 
 func (g *grammar) intersection() sqlparser.SelectStatement {

@@ -14,6 +14,14 @@ var scopes = []phrase[sqlparser.SetScope]{
 	{"persist", sqlparser.SetScope_Persist}, {"persist_only", sqlparser.SetScope_PersistOnly},
 }
 
+// NextTransaction is the scope of SET @@transaction_isolation and its like, which do not say SESSION.
+const NextTransaction sqlparser.SetScope = "next transaction"
+
+// IsCharacteristic reports whether a variable is one of those that SET TRANSACTION stands for.
+func IsCharacteristic(name string) bool {
+	return name == "transaction_isolation" || name == "tx_isolation" || name == "transaction_read_only" || name == "tx_read_only"
+}
+
 // set parses what follows SET.
 func (g *grammar) set() *sqlparser.Set {
 	set := &sqlparser.Set{}
@@ -47,11 +55,14 @@ func (g *grammar) transactionCharacteristic(scope sqlparser.SetScope) *sqlparser
 }
 
 func (g *grammar) setVariable(scope sqlparser.SetScope) *sqlparser.SetVarExpr {
-	name, ownScope, _, err := sqlparser.VarScopeForColName(g.setTarget())
+	name, ownScope, said, err := sqlparser.VarScopeForColName(g.setTarget())
 	g.failOn(err)
 	if ownScope != sqlparser.SetScope_None {
 		g.require(scope == sqlparser.SetScope_None)
 		scope = ownScope
+	}
+	if ownScope == sqlparser.SetScope_Session && said == "" && IsCharacteristic(name.Name.Lowered()) {
+		scope = NextTransaction
 	}
 	g.expect("=", ":=")
 	set := &sqlparser.SetVarExpr{Scope: scope, Name: name}

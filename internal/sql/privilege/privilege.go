@@ -33,6 +33,7 @@ type Checker struct {
 	client sql.Client
 	scope  Scope
 	known  wholeDatabase
+	asked  uint64 // how many questions it has answered: see Guard
 
 	// The accounts that it has acted as, at one version of the accounts. A trigger asks again for every row.
 	definers map[catalog.Account]*holder
@@ -94,6 +95,7 @@ func (c *Checker) InTrigger() bool { return c.scope.inTrigger }
 
 // HasGlobal reports whether the session has a global privilege, or SUPER. A trigger or a procedure never has.
 func (c *Checker) HasGlobal(ctx *sql.Context, privilege sql.PrivilegeType) bool {
+	c.asked++
 	if c.scope.confinedTo != "" {
 		return false
 	}
@@ -123,7 +125,7 @@ func (c *Checker) CheckVisible(ctx *sql.Context, database, table string) error {
 	if err := c.CheckConfinement(database); err != nil || c.scope.inTrigger || IsInformationSchema(database) {
 		return err
 	}
-	all := c.Privileges(ctx)
+	all := c.holder().privileges
 	switch own := all.Database(database); {
 	case all.Count() > 0 || own.Count() > 0:
 		return nil
@@ -137,6 +139,7 @@ func (c *Checker) CheckVisible(ctx *sql.Context, database, table string) error {
 
 // Authorize checks the privileges that a plan needs.
 func (c *Checker) Authorize(ctx *sql.Context, needed []plan.Privilege) error {
+	c.asked++
 	for _, p := range needed {
 		if err := c.checkStaging(p.Database); err != nil {
 			return err
@@ -229,6 +232,7 @@ func holds(all account.Held, p plan.Privilege) bool {
 
 // AuthorizeCall checks the privilege to call a procedure or a function.
 func (c *Checker) AuthorizeCall(ctx *sql.Context, database, name string, isFunction bool) error {
+	c.asked++
 	if err := c.CheckVisible(ctx, database, ""); err != nil || c.unchecked() {
 		return err
 	}
@@ -253,7 +257,7 @@ func (c *Checker) refuseRoutine(p plan.Privilege) error {
 // holder returns the account whose privileges count: the session's, or a definer.
 func (c *Checker) holder() holder {
 	if c.scope.definer != nil {
-		return *c.scope.definer
+		return *c.lookUp(c.scope.definer.Account) // as it is now, however long its code has been running
 	}
 	own := holder{catalog.Account{User: c.client.User}, c.own.Account(), c.own.Held()}
 	if own.user != nil {
@@ -262,8 +266,11 @@ func (c *Checker) holder() holder {
 	return own
 }
 
-// Privileges returns those that count.
-func (c *Checker) Privileges(ctx *sql.Context) account.Held { return c.holder().privileges }
+// Privileges returns those that count, for a caller that checks them itself.
+func (c *Checker) Privileges(ctx *sql.Context) account.Held {
+	c.asked++
+	return c.holder().privileges
+}
 
 // Actor returns the account in whose name the statement runs. Code that borrows still runs in its
 // definer's name, or else what it creates would have the privileges of its user as definer.

@@ -5,9 +5,11 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -51,6 +53,20 @@ func TestTheProcedureOfAnOlderTriggerDoesNotRunAsRoot(t *testing.T) {
 		c.EnterProcedure("shop")
 		if err := c.Authorize(nil, []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: "shop", Table: "secret"}}); (err == nil) != allowed {
 			t.Errorf("with the definer %s: %v", definer, err)
+		}
+	}
+}
+
+func TestAStatementThatAsksForNoPrivilegeFails(t *testing.T) {
+	c := NewChecker(nil, nil, sql.Client{})
+	for text, open := range map[string]bool{"drop table t": false, "select 1": false, "kill 1": false, "set global x = 1": false, "set @x = 1": true, "commit": true} {
+		st, err := parse.ParseOne(text, sqlparser.ParserOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		forgot, asked := c.Guard(st, func() error { return nil }), c.Guard(st, func() error { return c.Authorize(nil, nil) })
+		if (forgot == nil) != open || asked != nil {
+			t.Errorf("%s gives %v if it does not ask, and %v if it does", text, forgot, asked)
 		}
 	}
 }

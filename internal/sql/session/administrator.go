@@ -41,6 +41,7 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output.B
 	case flushes && !slices.Contains([]string{"privileges", "table", "tables", "binary logs", "engine logs"}, strings.ToLower(flush.Option.Name)):
 		return sqlerr.Unsupported.New("FLUSH %.40s is not supported", flush.Option.Name)
 	case flushes && a.feedDatabase() != "": // as a dump does before it asks for its position
+		a.access.NeedsNone()
 		return nil
 	case flushes:
 		return a.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Reload}})
@@ -64,6 +65,7 @@ func (a *administrator) kill(ctx *sql.Context, id uint32, connection bool) error
 	case !a.process.SameAccount(victim) && !a.access.HasGlobal(ctx, sql.PrivilegeType_Super):
 		return sqlerr.NotOwner.New("You are not owner of thread %d", id)
 	default:
+		a.access.NeedsNone()
 		victim.Cancel(connection)
 	}
 	return nil

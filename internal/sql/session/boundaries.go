@@ -144,7 +144,7 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 }
 
 func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
-	readOnly, event := b.tx.mode.ReadOnly(), txnmode.Rollback
+	readOnly, level, event := b.tx.mode.ReadOnly(), b.tx.next.readCommitted, txnmode.Rollback
 	if !b.tx.begun() || b.tx.mode == txnmode.ReadLocks { // the client has no transaction whose access mode could carry on
 		readOnly = b.tx.defaultReadOnly()
 	}
@@ -158,7 +158,7 @@ func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
 	}
 	if end.Chain {
 		b.releaseTables()
-		b.tx.mode = txnmode.Begun(readOnly, false)
+		b.tx.mode, b.tx.next.readCommitted = txnmode.Begun(readOnly, false), level
 	} else {
 		b.tx.next = characteristics{} // even if the transaction that it was for has done nothing
 	}

@@ -1,8 +1,12 @@
 package session
 
 import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -41,4 +45,28 @@ func (tx *txnManager) asksReadCommitted() bool {
 		return *tx.next.readCommitted
 	}
 	return tx.vars.ReadCommitted
+}
+
+// applyCharacteristic sets @@transaction_isolation or the like, for the session or for the next transaction alone. An open transaction keeps its own.
+func (st *setter) applyCharacteristic(ctx *sql.Context, x assignment, onlyNext bool, before *firstValues) error {
+	next, sessions := &st.tx.next.readCommitted, &st.vars.ReadCommitted
+	if strings.HasSuffix(x.name, "read_only") {
+		next, sessions = &st.tx.next.readOnly, &st.vars.ReadOnly
+	}
+	switch begun := st.tx.begun(); {
+	case onlyNext && (begun || st.run.enclosed):
+		return errInTransaction
+	case onlyNext: // the session's variable checks and decodes the value
+		var own firstValues
+		err := st.apply(ctx, x, &own)
+		*next = new(*sessions)
+		st.vars.Swap(own)
+		st.run.Add(rerun.Unrepeatable)
+		return err
+	case !begun:
+		*next = nil
+	case *next == nil && !st.run.replaying:
+		*next = new(*sessions)
+	}
+	return st.apply(ctx, x, before)
 }

@@ -46,6 +46,7 @@ func (r *queryRunner) checksumTables(ctx *sql.Context, req *request, ast *parse.
 func (r *queryRunner) checksum(ctx *sql.Context, database, name string, quick bool) (any, error) {
 	q, _, err := r.planScan(ctx, database, name, "1") // which checks the privileges
 	if err != nil {
+		r.access.NeedsNone() // its row will say only that it has no checksum
 		return nil, err
 	}
 	table := r.vars.Temporary.Find(database, name)

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -25,6 +28,9 @@ func (s *Session) control(ctx *sql.Context, st *parse.Statement) error {
 	case *parse.AlterReadOnly:
 		return s.admin.alterReadOnly(ctx, ast)
 	case *sqlparser.LockTables:
+		if !slices.ContainsFunc(ast.Tables, s.isStoredTable) {
+			s.access.NeedsNone()
+		}
 		return s.locks.lockTables(ctx, ast)
 	case *sqlparser.UnlockTables:
 		return s.locks.unlockTables(ctx)
@@ -43,6 +49,12 @@ func (s *Session) control(ctx *sql.Context, st *parse.Statement) error {
 		return s.prepared.deallocate(ast)
 	}
 	return nil
+}
+
+func (s *Session) isStoredTable(locked *sqlparser.TableAndLockType) bool {
+	name := locked.Table.(*sqlparser.AliasedTableExpr).Expr.(sqlparser.TableName)
+	database := cmp.Or(name.DbQualifier.String(), s.GetCurrentDatabase())
+	return privilege.IsStored(database) && s.vars.Temporary.Find(database, name.Name.String()) == nil
 }
 
 func (s *Session) use(ctx *sql.Context, name string) error {

@@ -24,7 +24,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 	err = s.retrier.retry(ctx, from, nil, func() (err error) {
 		req.rehearsed.closed = req.rehearsed.closed || from.bound // which would be lost with its database
 		s.beginExecution(req, enlisting, 0)
-		s.tx.lastOpened, s.tx.handover.refused, s.tx.callRestarts = nil, nil, 0
+		s.tx.lastOpened, s.tx.handover.refused, s.tx.callRestarts, s.tx.committedTemporary = nil, nil, 0, false
 		result, err = s.dispatch(ctx, req, stream)
 		s.tx.releaseDatabase()
 		s.locks.Check()
@@ -230,6 +230,18 @@ func (s *Session) settle(ctx context.Context, start statementStart, err error) e
 
 // runStatement plans a statement and runs it to its end.
 func (s *Session) runStatement(ctx *sql.Context, req *request, out *output.Buffer) error {
+	return s.access.Guard(req.Statement, func() error {
+		err := s.runByKind(ctx, req, out)
+		// A definition may have found nothing to drop, or only a temporary table. The planner checks whatever has columns to describe.
+		st, main := req.Statement, s.tx.main
+		if req.Describe || st.Kind == parse.Define && !st.Is(parse.ChangesSystem) && (main == nil || !main.Wrote() || st.Is(parse.Destroys) && !st.Is(parse.StandsAlone)) {
+			s.access.NeedsNone()
+		}
+		return err
+	})
+}
+
+func (s *Session) runByKind(ctx *sql.Context, req *request, out *output.Buffer) error {
 	s.run.phase = planning
 	if req.Statement.Spatial && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return errSpatial

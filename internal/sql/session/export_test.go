@@ -10,3 +10,6 @@ func (e *Engine) SetHotRows(level hotrows.Level) { e.hotRows = level }
 
 // InterruptFor ends the running statement as the node does when it needs something back.
 func (s *Session) InterruptFor(cause error) { s.process.Interrupt(cause) }
+
+// LinkCutter returns a CutLink that may be called while a statement runs.
+func (s *Session) LinkCutter() func() { return s.router.remote.link.Close }

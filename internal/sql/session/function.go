@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/write"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Only its plan shows that a query may write through a stored function, and only the database's own node has that. But the
@@ -185,10 +186,15 @@ type formula struct {
 	result  procedure.Variable
 }
 
-// attempt changes whenever a transaction ends or starts again. Until then, the schema that was last read still serves.
-type attempt struct{ ended, restarts int }
+// attempt changes whenever a transaction ends or starts again, or an account changes. Until then, a plan and its privileges still hold.
+type attempt struct {
+	ended, restarts int
+	accounts        system.Version
+}
 
-func (tx *txnManager) attempt() attempt { return attempt{tx.ended, tx.log.restarts} }
+func (tx *txnManager) attempt() attempt {
+	return attempt{tx.ended, tx.log.restarts, tx.process.Principal.Version()}
+}
 
 // Evaluate does what little routineHost.Evaluate must do for every expression.
 func (f *formula) Evaluate(ctx *sql.Context) (_ *procedure.Variable, err error) {

@@ -87,7 +87,7 @@ func (e *Engine) addCore(s *Session, client sql.Client, busy *busyParts) {
 	s.vars = place(&busy.vars, *variable.NewSet(variable.Config{
 		Base: s.BaseSession, Context: s.template, Memory: s.memory.Account, Exported: e.clustered(), OnChange: s.settingsChanged,
 	}))
-	s.vars.Start(s.conn.Collation)
+	s.vars.Start(s.conn.Collation, client.Capabilities&ClientInteractive != 0)
 	onSuspension := func(hold *suspension.Hold) { s.process.Interrupt(suspended(hold)) }
 	s.tracker = place(&busy.tracker, workTracker{e.cluster.Suspension.NewTracker(client.User+"@"+client.Address, onSuspension)})
 	s.tracker.CountMemory(s.memory.Charged)

@@ -225,7 +225,7 @@ func (h *routineHost) settingsOf(routine *catalog.Routine) variable.RoutineSetti
 // enterRoutine makes a routine's database the current one, and puts in force the settings that the routine was made under.
 // The caller sees to its privileges next. A trigger or a function encloses what it runs, and has savepoints of its own, as in MySQL.
 func (h *routineHost) enterRoutine(d *storage.Database, settings variable.RoutineSettings, encloses bool) routineExit {
-	exit := routineExit{h.state.GetCurrentDatabase(), h.run.frame, h.access.Scope(), h.vars.EnterRoutine(settings), h.tx.savepoints, encloses}
+	exit := routineExit{h.state.GetCurrentDatabase(), h.run.frame, h.access.Scope(), h.vars.EnterRoutine(settings, encloses), h.tx.savepoints, encloses}
 	makeCurrent(h.state, d.Name())
 	h.run.depth++
 	if encloses {
@@ -244,9 +244,12 @@ func (h *routineHost) leaveRoutine(exit *routineExit) {
 	}
 }
 
-// nested runs one step of a routine. Each of a procedure's has its own NOW().
+// nested runs one step of a routine, with the accounts and names of its own moment. Each of a procedure's has its own NOW().
 func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) error {
 	return h.nestedUntimed(ctx, func(ctx *sql.Context) error {
+		if err := sessionOf(ctx).syncAccount(ctx); err != nil {
+			return h.run.fail(err)
+		}
 		if !h.run.enclosed {
 			ctx = ctx.WithContext(ctx.Context)
 			ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mode.Open() && !h.tx.log.lost && !h.run.Has(rerun.Crossed)))
@@ -447,6 +450,7 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 
 // allowDynamicSQL comes before a procedure's PREPARE, EXECUTE or DEALLOCATE.
 func (h *routineHost) allowDynamicSQL(st *parse.Statement) error {
+	h.boundaries.retrier.atRequest.keepPrepared(h.vars) // their text may come to quote a commit that is then lost
 	switch _, executes := st.AST.(*sqlparser.Execute); {
 	case h.run.enclosed: // whoever set the trigger off would go on to execute, unconfined, whatever it had prepared
 		return ddl.ErrEnclosedDynamicSQL
@@ -454,7 +458,7 @@ func (h *routineHost) allowDynamicSQL(st *parse.Statement) error {
 		// No log has the client's PREPAREs, so a replay could find another statement under the name.
 		h.run.Add(rerun.Unrepeatable)
 	case h.run.retry.current(): // the CALL is past replaying already
-		h.run.retry.keepPrepared()
+		h.run.retry.keepPrepared(h.vars)
 	default:
 		return h.tx.forbidReplay()
 	}

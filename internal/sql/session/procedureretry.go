@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // procedureRetry is the beginning of a procedure's own transaction, in a CALL that can no longer start over. It implements
@@ -52,9 +53,9 @@ func (r *procedureRetry) cures(failure error) bool {
 }
 
 // keepPrepared comes before PREPARE or DEALLOCATE.
-func (r *procedureRetry) keepPrepared() {
-	if r.prepared == nil {
-		r.prepared = maps.Collect(r.retrier.vars.AllPrepared())
+func (s *savedState) keepPrepared(vars *variable.Set) {
+	if s.prepared == nil {
+		s.prepared = maps.Collect(vars.AllPrepared())
 	}
 }
 

@@ -43,8 +43,8 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 		return nil, refusal.Why
 	} else if err != nil {
 		lost := rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit}
-		if lost.MayHaveStarted && mayCommit && !remote.holdsLocks() && (lends || len(s.locks.Global()) > 0) {
-			r.abandonWrite()
+		if lost.MayHaveStarted && mayCommit {
+			r.loseCommit(req, lends)
 		}
 		return nil, r.loseLink(err, lost)
 	}
@@ -115,6 +115,18 @@ func (r *router) takeReply(req *request, reply *forward.Reply) (*Result, error) 
 		return nil, reply.Err
 	}
 	return &Result{Wire: reply.Result, EarlierWire: reply.Earlier}, nil
+}
+
+// loseCommit is for a request that may have committed, and will never be answered.
+func (r *router) loseCommit(req *request, lends bool) {
+	s := r.local
+	if !r.remote.holdsLocks() && (lends || len(s.locks.Global()) > 0) {
+		r.abandonWrite()
+	}
+	wrote := r.inRemoteTransaction() && !r.remote.flags.Has(forward.SparedTemporary)
+	if st := s.prepared.named(req.Statement); wrote || st.Is(parse.Writes|parse.Calls) && !st.Is(parse.ChangesSystem) { // if only through a trigger
+		s.tx.doubtTemporary()
+	}
 }
 
 // abandonWrite sees to it that a write which will never be answered does not commit after the session has released a lock.

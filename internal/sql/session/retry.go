@@ -212,8 +212,9 @@ func (r *retrier) giveUp(from *retryPoint, err error) error {
 		return err
 	}
 	committed := r.run.Has(rerun.Committed) && tx.lastCommit != from.lastCommit // one that was pending may have come to nothing
-	if !committed && !sqlerr.UnknownOutcome.Is(err) {
-		r.rewind(from) // the client's own retry must find the same session, and warnings may quote a commit that is not durable
+	r.rewind(from)                                                              // the client's own retry must find the same session, and variables and warnings may quote a commit that is not durable
+	if tx.committedTemporary && (committed || sqlerr.UnknownOutcome.Is(err)) {
+		tx.doubtTemporary()
 	}
 	if sqlerr.Conflict.Is(err) {
 		r.engine.counts.conflicts.Add(1)

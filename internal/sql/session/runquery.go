@@ -267,6 +267,7 @@ func (r *queryRunner) maintain(ctx *sql.Context, req *request, ast *parse.Mainta
 		if database == "" {
 			return sqlerr.Code{Number: 1046, State: "3D000"}.New("No database selected")
 		} else if r.vars.Temporary.Find(database, name) != nil {
+			r.access.NeedsNone()
 			rows = append(rows, sql.Row{database + "." + name, ast.Operation, "status", "OK"})
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // Until a transaction uses rows it belongs to no database, and to no node. What it reads of a schema
-// meanwhile, from information_schema or from an error such as "no such table", is read in an auxiliary
+// meanwhile, from information_schema, a view, a routine or an error such as "no such table", is read in an auxiliary
 // transaction or from a stand-in, and neither outlasts the statement. So the session keeps the stamp of that
 // schema. If the database becomes the main one, its stamp is read again, which puts it in the read set.
 //
@@ -26,7 +26,7 @@ var errSchemaMoved = fmt.Errorf("%w: the schema has changed", txn.ErrConflict)
 // noteSchemas records the schemas that the running statement has shown, with its rows or with its error.
 func (tx *txnManager) noteSchemas(failure error) error {
 	run := tx.run
-	shown := failure == nil && run.Has(rerun.ReadCatalog) || failure != nil && !isTransient(failure) && tx.reads.failure() == nil
+	shown := failure == nil || !tx.saysNothing(failure) && tx.reads.failure() == nil
 	if !shown || !tx.mode.Open() || tx.mode == txnmode.Past || tx.main != nil || run.request.Describe {
 		return nil
 	}
@@ -44,7 +44,7 @@ func (tx *txnManager) noteSchemas(failure error) error {
 		name := system.Fold(d.Name())
 		if first, seen := schemas[name]; !seen {
 			schemas[name] = stamp
-		} else if stamp != first && system.SameName(name, tx.state.GetCurrentDatabase()) {
+		} else if stamp != first && (!run.Has(rerun.ReadCatalog) || system.SameName(name, tx.state.GetCurrentDatabase())) {
 			return tx.schemaChanged(d)
 		}
 	}

@@ -57,6 +57,9 @@ type Conn struct {
 	TLS *tls.ConnectionState
 }
 
+// ClientInteractive is the capability of a client that a person types into. The library has no name for it.
+const ClientInteractive = 1 << 10
+
 // Result is what a statement returns, or one batch of that.
 type Result = output.Result
 
@@ -406,7 +409,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		return s.admin.runCommand(s.newContext(ctx, req), req, command)
 	}
 	if req.Statement.Kind == parse.Control {
-		if err := s.control(s.newContext(ctx, req), req.Statement); err != nil {
+		if err := s.access.Guard(req.Statement, func() error { return s.control(s.newContext(ctx, req), req.Statement) }); err != nil {
 			return nil, err
 		}
 		s.GetLastQueryInfo().RowCount.Store(0)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -52,8 +53,10 @@ func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.S
 		}
 	}
 	var before firstValues
+	next := st.tx.next
 	if err := st.applyAll(ctx, all, &before); err != nil {
 		st.vars.Swap(before)
+		st.tx.next = next
 		return err
 	}
 	st.run.AddIf(st.run.depth == 0, rerun.TookEffect)
@@ -72,6 +75,8 @@ func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValu
 			wasOff := !st.vars.Autocommit
 			if x.scope == sqlparser.SetScope_Global {
 				err = variable.Global{Name: settings[i].name, Value: settings[i].value, ToDefault: x.toDefault}.AddTo(ctx, globals)
+			} else if x.scope != sqlparser.SetScope_User && parse.IsCharacteristic(x.name) {
+				err = st.applyCharacteristic(ctx, settings[i], x.scope == parse.NextTransaction, before)
 			} else {
 				err = st.apply(ctx, settings[i], before)
 			}
@@ -107,7 +112,7 @@ func (st *setter) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.S
 		x.value, x.t, err = st.queries.evaluate(ctx, req, &ast.Expr, false)
 		return []assignment{x}, err
 	}
-	if x.scope != sqlparser.SetScope_None && x.scope != sqlparser.SetScope_Session && !st.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
+	if x.scope != sqlparser.SetScope_None && x.scope != sqlparser.SetScope_Session && x.scope != parse.NextTransaction && !st.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to set a global variable, and a trigger or procedure never has it")
 	}
 	if x.scope == sqlparser.SetScope_Persist { // every global variable is stored

@@ -18,7 +18,7 @@ func (s *Session) export() forward.State {
 			flagOf(tx.next.readCommitted, forward.NextReadCommitted, forward.NextSerializable)).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).With(forward.Provisional, tx.showedProvisional).
 			With(forward.Locking, s.locks.KeepsOthers()).With(forward.KeepsGlobalLocks, s.locks.KeepsGlobal()).
-			With(forward.Withheld, tx.withheld).With(forward.Released, s.released) | dumpFlags[s.dumpTool],
+			With(forward.SparedTemporary, !tx.temporary.Wrote()).With(forward.Withheld, tx.withheld).With(forward.Released, s.released) | dumpFlags[s.dumpTool],
 		Moment:   tx.snapshotMoment(),
 		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),

@@ -36,6 +36,13 @@ func (tx *txnManager) commitTemporary(midStatement bool) error {
 	return tx.vars.Put(variable.TemporaryTables, tables)
 }
 
+// doubtTemporary follows a commit whose outcome is unknown. With its changes or without them, the tables might be wrong.
+func (tx *txnManager) doubtTemporary() {
+	if tx.vars.Temporary != nil {
+		tx.vars.Put(variable.TemporaryTables, variable.NewValue(tx.vars.Temporary.InDoubt(), nil))
+	}
+}
+
 // postponesRefusal reports whether a write in a read-only transaction may begin, as it may be to temporary tables alone.
 // It is refused when it reaches any other.
 func (tx *txnManager) postponesRefusal(action txnmode.Action) bool {

@@ -36,6 +36,8 @@ type txnManager struct {
 	callRestarts int               // how often the running CALL has started over, since it last committed
 	lastOpened   *storage.Database // by the running statement
 	handover     handoverHold
+	// committedTemporary says that the running statement has tried to commit changes to temporary tables.
+	committedTemporary bool
 	// onGrowth is afford, bound once and not for each transaction.
 	onGrowth func(context.Context, int64) error
 	// assign is Session.assign.
@@ -227,6 +229,7 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 			return err
 		}
 	}
+	tx.committedTemporary = tx.committedTemporary || tx.temporary.Wrote()
 	tx.tracker.StallBegan() // a procedure may commit in the middle of its statement
 	var commit base.Commit
 	if pending != nil {

@@ -13,6 +13,8 @@ var table = []group{
 		character_set_connection character_set_results character_set_server collation_connection collation_server
 		cte_max_recursion_depth foreign_key_checks group_concat_max_len local_infile max_sp_recursion_depth`},
 	{honoured, "the session refuses the engines that ENGINE does, and the others keep rows alike", `default_storage_engine`},
+	{honoured, "it is an interactive client's first wait_timeout", `interactive_timeout`},
+	{honoured, "it limits the warnings that are listed, of the 1,024 that are kept", `max_error_count`},
 	{honoured, "it is stored for the whole cluster", `read_only super_read_only`},
 	{honoured, "the session refuses the modes that it would ignore", `sql_mode`},
 	{honoured, "the session converts latin1; in any other that is not UTF-8 or binary, it refuses text that is not ASCII", `character_set_client`},
@@ -22,7 +24,7 @@ var table = []group{
 	{harmless, "it permits a shortcut, and none is taken", `
 		unique_checks max_sort_length windowing_use_high_precision information_schema_stats_expiry`},
 	{harmless, "it changes only the wording of messages and definitions, or which notes are listed", `
-		end_markers_in_json lc_messages max_error_count print_identified_with_as_hex show_create_table_skip_secondary_engine
+		end_markers_in_json lc_messages print_identified_with_as_hex show_create_table_skip_secondary_engine
 		show_create_table_verbosity show_old_temporals sql_quote_show_create sql_warnings`},
 	{harmless, "there is one storage engine, and it is transactional", `
 		default_tmp_storage_engine internal_tmp_disk_storage_engine internal_tmp_mem_storage_engine
@@ -56,8 +58,7 @@ var table = []group{
 	{harmless, "the handshake tells clients that session state is not tracked", `
 		session_track_gtids session_track_schema session_track_state_change session_track_system_variables
 		session_track_transaction_info`},
-	{harmless, "wait_timeout applies to every client, a slow sender has a fixed limit, and drivers and dumps set it", `
-		interactive_timeout net_read_timeout`},
+	{harmless, "a slow sender has a fixed limit, and drivers and dumps set it", `net_read_timeout`},
 
 	{refused, "it would be ignored, and answers would differ from MySQL's", `
 		block_encryption_mode check_constraint_checks completion_type default_collation_for_utf8mb4 default_week_format

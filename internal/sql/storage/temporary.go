@@ -125,6 +125,7 @@ type TemporaryUpdate struct {
 	Database             string
 	Whole                bool // or else Writes change the version that the two nodes last agreed on
 	Writes               []kv.Write
+	InDoubt              bool // see temporary.Tables.InDoubt; release 0.3.0 ignores it
 }
 
 // Export returns what the other node lacks of t, and takes it that this arrives.
@@ -133,7 +134,7 @@ func (t *Temporary) Export(whole bool) TemporaryUpdate {
 	changes := t.log.unexported
 	changes.All = changes.All || whole || t.exports != t.log.exports
 	t.agree()
-	return TemporaryUpdate{p.id, p.ids.Last(), t.lastAuto, t.db.name, changes.All, t.keys.Writes(changes)}
+	return TemporaryUpdate{p.id, p.ids.Last(), t.lastAuto, t.db.name, changes.All, t.keys.Writes(changes), false}
 }
 
 func (t *Temporary) agree() {

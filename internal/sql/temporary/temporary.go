@@ -23,7 +23,8 @@ type Tables struct {
 
 type named struct {
 	*storage.Temporary
-	alias string // hides its own name, unless it is empty
+	alias   string // hides its own name, unless it is empty
+	inDoubt bool   // it can only be dropped
 }
 
 func (n named) is(database, name string) bool {
@@ -76,7 +77,7 @@ func (s *Tables) Bytes() int64 {
 
 // With adds a table. If alias is not empty, only that finds it.
 func (s *Tables) With(t *storage.Temporary, alias string) *Tables {
-	return of(append(slices.Clip(s.list()), named{t, alias}))
+	return of(append(slices.Clip(s.list()), named{Temporary: t, alias: alias}))
 }
 
 // Without drops a table.
@@ -84,23 +85,35 @@ func (s *Tables) Without(t *storage.Table) *Tables {
 	return of(slices.DeleteFunc(slices.Clone(s.list()), func(n named) bool { return n.Database() == t.Database() }))
 }
 
+// InDoubt returns the tables as they are after a commit, of unknown outcome, that may have changed them.
+func (s *Tables) InDoubt() *Tables {
+	all := slices.Clone(s.list())
+	for i := range all {
+		all[i].inDoubt = true
+	}
+	return of(all)
+}
+
 // Export has an update for every table. Unless the other node has none of them yet, each holds only what has changed.
 func (s *Tables) Export(whole bool) (updates []storage.TemporaryUpdate) {
 	for _, t := range s.list() {
-		updates = append(updates, t.Export(whole))
+		update := t.Export(whole)
+		update.InDoubt = t.inDoubt
+		updates = append(updates, update)
 	}
 	return updates
 }
 
 // Import returns the tables that another node has exported.
 func (s *Tables) Import(ctx context.Context, updates []storage.TemporaryUpdate) (_ *Tables, err error) {
-	known := map[uint64]*storage.Temporary{}
+	known := map[uint64]named{}
 	for _, t := range s.list() {
-		known[t.ID()] = t.Temporary
+		known[t.ID()] = t
 	}
 	all := make([]named, len(updates))
 	for i, u := range updates {
-		if all[i].Temporary, err = u.Apply(ctx, known[u.ID]); err != nil {
+		all[i].inDoubt = u.InDoubt || known[u.ID].inDoubt
+		if all[i].Temporary, err = u.Apply(ctx, known[u.ID].Temporary); err != nil {
 			return nil, err
 		}
 	}

@@ -31,6 +31,8 @@ type use struct {
 // NewWork takes the function that waits for the memory which HeldBytes counts.
 func NewWork(afford func(context.Context, int64) error) *Work { return &Work{afford: afford} }
 
+var errCannotReopen = sqlerr.Code{Number: 1137, State: "HY000"}
+
 // On returns the transaction on the Database of one of the tables.
 func (w *Work) On(tables *Tables, d *storage.Database) (*txn.Txn, error) {
 	if i := slices.IndexFunc(w.uses, func(u use) bool { return u.from.Database() == d }); i >= 0 {
@@ -38,7 +40,9 @@ func (w *Work) On(tables *Tables, d *storage.Database) (*txn.Txn, error) {
 	}
 	t := tables.find(func(n named) bool { return n.Database() == d })
 	if t == nil {
-		return nil, sqlerr.Code{Number: 1137, State: "HY000"}.New("Can't reopen table: a function has dropped it")
+		return nil, errCannotReopen.New("Can't reopen table: a function has dropped it")
+	} else if tables.find(func(n named) bool { return n.Temporary == t && n.inDoubt }) != nil {
+		return nil, errCannotReopen.New("Can't reopen table '%s': a commit whose outcome is unknown may have changed it; drop it, and make it again", t.Stored().Name)
 	}
 	tx := t.Begin(w.grow)
 	w.uses, w.bytes = append(w.uses, use{t, tx, tx.Savepoint(), tx.WrittenBytes()}), tables.Bytes()

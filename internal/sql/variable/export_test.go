@@ -18,7 +18,7 @@ func TestAStatementThatAnOlderNodeCannotParseCostsItNoVariable(t *testing.T) {
 	Define()
 	base := sql.NewBaseSession()
 	s := NewSet(Config{Base: base, Context: sql.NewContext(t.Context(), sql.WithSession(base)), OnChange: func() {}})
-	s.Start(sql.Collation_Unspecified)
+	s.Start(sql.Collation_Unspecified, false)
 	s.exported = true
 	const count = 20
 	for i := range count {
@@ -44,7 +44,7 @@ func newExportedSet(t *testing.T) *Set {
 	Define()
 	base := sql.NewBaseSession()
 	s := NewSet(Config{Base: base, Context: sql.NewContext(t.Context(), sql.WithSession(base)), Exported: true, OnChange: func() {}})
-	s.Start(sql.Collation_Unspecified)
+	s.Start(sql.Collation_Unspecified, false)
 	return s
 }
 

@@ -1,6 +1,7 @@
 package variable
 
 import (
+	"slices"
 	"strings"
 	"unique"
 
@@ -16,28 +17,58 @@ type RoutineSettings struct {
 	Collation sql.CollationID // of the connection; zero outside any routine
 }
 
+// As in MySQL, what any routine assigns to the first of these ends when it returns, and so does what a trigger or a function assigns to the second.
+var (
+	endWithRoutine   = []string{"sql_select_limit", "character_set_client"}
+	endWithEnclosing = []string{
+		"foreign_key_checks", "unique_checks", "sql_safe_updates", "sql_notes", "sql_warnings", "sql_quote_show_create", "sql_big_selects", "sql_buffer_result",
+	}
+)
+
+// callersValues has what those variables held before the running routines set them. Each points to nil until one is set, and is nil outside such a routine.
+type callersValues struct{ ofRoutine, ofEnclosing *map[Name]Value }
+
 // Outer is what LeaveRoutine puts back.
 type Outer struct {
-	routine     RoutineSettings
-	selectLimit int64
+	routine RoutineSettings
+	callers callersValues
 }
 
 // EnterRoutine puts a routine's sql_mode and collation_connection in force, until LeaveRoutine is called.
-// Whatever the routine assigns to those two, or to sql_select_limit, ends then as well.
-func (s *Set) EnterRoutine(settings RoutineSettings) Outer {
-	outer := Outer{s.routine, s.SelectLimit}
-	s.routine = settings
+// Whatever the routine assigns to those two ends then as well. It takes whether that is a trigger or a function.
+func (s *Set) EnterRoutine(settings RoutineSettings, encloses bool) Outer {
+	outer := Outer{s.routine, s.callers}
+	s.routine, s.callers.ofRoutine = settings, new(map[Name]Value)
+	if encloses {
+		s.callers.ofEnclosing = s.callers.ofRoutine
+	}
 	s.loadDialect()
 	return outer
 }
 
 // LeaveRoutine takes what EnterRoutine returned.
 func (s *Set) LeaveRoutine(outer *Outer) {
-	s.routine = outer.routine
-	if s.SelectLimit != outer.selectLimit {
-		s.Put(System("sql_select_limit"), Value{v: outer.selectLimit})
-	}
+	s.Swap(*s.callers.ofRoutine)
+	s.routine, s.callers = outer.routine, outer.callers
 	s.loadDialect()
+}
+
+// keepForCaller comes before a variable is changed.
+func (s *Set) keepForCaller(x Name) {
+	var kept *map[Name]Value
+	if x.system && slices.Contains(endWithRoutine, x.name) {
+		kept = s.callers.ofRoutine
+	} else if x.system && slices.Contains(endWithEnclosing, x.name) {
+		kept = s.callers.ofEnclosing
+	}
+	if kept == nil {
+		return
+	} else if *kept == nil {
+		*kept = map[Name]Value{}
+	}
+	if _, has := (*kept)[x]; !has {
+		(*kept)[x] = s.Get(x)
+	}
 }
 
 // MarkRoutine returns a function that gives the running routine's variables the values that they have now.

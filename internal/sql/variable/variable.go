@@ -48,6 +48,7 @@ type Set struct {
 	onChange func()
 	prepared map[string]*parse.Statement
 	routine  RoutineSettings // zero outside any routine
+	callers  callersValues
 
 	underHints []map[Name]Value // what the hints of each running statement have replaced, outermost first
 	marks      []map[Name]Value // see Mark
@@ -64,8 +65,11 @@ func NewSet(cfg Config) *Set {
 	return &Set{base: cfg.Base, ctx: cfg.Context, memory: cfg.Memory, exported: cfg.Exported, onChange: cfg.OnChange, prepared: map[string]*parse.Statement{}}
 }
 
-// Start takes the collation that the client logged in with, if any, chooses its roles, and decodes the Settings.
-func (s *Set) Start(collation sql.CollationID) {
+// Start takes the collation that the client logged in with, if any, and whether it is a person's. It chooses its roles, and decodes the Settings.
+func (s *Set) Start(collation sql.CollationID, interactive bool) {
+	if interactive {
+		s.base.SetSessionVariable(s.ctx, "wait_timeout", s.Get(System("interactive_timeout")).v)
+	}
 	s.adoptCollation(collation)
 	if _, all, _ := sql.SystemVariables.GetGlobal("activate_all_roles_on_login"); all == int8(1) {
 		s.base.SetSessionVariable(s.ctx, parse.RolesVariable, parse.Roles{AllBut: true}.String())
@@ -122,6 +126,7 @@ func (s *Set) Get(x Name) (current Value) {
 
 // Put changes a variable.
 func (s *Set) Put(x Name, to Value) (err error) {
+	s.keepForCaller(x)
 	for _, marked := range s.marks {
 		if _, kept := marked[x]; !kept && !s.OfRoutine(x) {
 			marked[x] = s.Get(x)

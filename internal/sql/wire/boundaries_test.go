@@ -47,11 +47,15 @@ func TestCallWaitsForItsStatementsToBeDurable(t *testing.T) {
 			t.Parallel()
 			r, c := withTable(t, wire.Config{})
 			c.must("create procedure p() begin "+writes+rest+" end", "set varve_store_timeout = 1")
+			before := r.engine.Stats().Commits
 			r.store.SetOutage("first", simstore.OneWay)
 			c.expect("error 50002", "call p()")
 			r.store.SetOutage("first", simstore.NoOutage)
 			c.must("set varve_store_timeout = 30")
-			c.expect("(1)", "select @ran") // so the first statement did not wait for the store
+			c.expect("(NULL)", "select @ran")
+			if appended := r.engine.Stats().Commits - before; appended != 2 {
+				t.Errorf("%d commits were appended, so the first statement has waited for the store", appended)
+			}
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/quota"
@@ -26,7 +27,7 @@ const offeredCapabilities = mysql.CapabilityClientLongPassword | mysql.Capabilit
 	mysql.CapabilityClientConnectWithDB | mysql.CapabilityClientLocalFiles | mysql.CapabilityClientProtocol41 |
 	mysql.CapabilityClientTransactions | mysql.CapabilityClientSecureConnection | mysql.CapabilityClientMultiStatements |
 	mysql.CapabilityClientMultiResults | mysql.CapabilityClientPluginAuth | mysql.CapabilityClientConnAttr |
-	mysql.CapabilityClientPluginAuthLenencClientData | mysql.CapabilityClientDeprecateEOF
+	mysql.CapabilityClientPluginAuthLenencClientData | mysql.CapabilityClientDeprecateEOF | session.ClientInteractive
 
 var errBadHandshake = sqlerr.Code{Number: 1043, State: "08S01"}.New("Bad handshake")
 

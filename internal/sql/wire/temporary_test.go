@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
@@ -26,6 +27,39 @@ func endsWithTheSession(t *testing.T) {
 	c.expectReply(0, comResetConnection)
 	eventually(t, "its memory is free", func() bool { return r.engine.Stats().WorkBytes == 0 })
 	c.mustRun(create)
+}
+
+func TestNothingThatMayBeWrongIsReadAfterAnUnknownOutcome(t *testing.T) {
+	const write, copied = "insert into t values (last_insert_id(3), @n := 30)", "insert into x select id from t"
+	for name, c := range map[string]struct {
+		statements []string
+		rows       string
+	}{
+		"a CALL":                 {[]string{"call p()"}, "error 1137"},
+		"a COMMIT":               {[]string{"begin", "insert into t values (3, 30)", copied, "commit"}, "error 1137"},
+		"a write that spares it": {[]string{write}, "(7)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, a := withTable(t, wire.Config{})
+			a.must("create procedure p() begin start transaction; "+write+"; "+copied+"; prepare s from 'select 30'; commit; end",
+				"create temporary table x select 7 as id")
+			last := len(c.statements) - 1
+			a.must("set varve_store_timeout = 1").must(c.statements[:last]...)
+			r.store.SetOutage("first", simstore.OneWay)
+			a.expect("error 50002", c.statements[last])
+			r.store.SetOutage("first", simstore.NoOutage)
+			a.must("set varve_store_timeout = 30", "rollback")
+			a.expect("(NULL 0)", "select @n, last_insert_id()")
+			a.expect("error 1243", "execute s")
+			a.expect(c.rows, "select * from x")
+			a.must("drop temporary table x", "create temporary table x (id int)").expect("empty", "select * from x")
+		})
+	}
+}
+
+func TestForwardedReadsAfterAnUnknownOutcome(t *testing.T) {
+	TestNothingThatMayBeWrongIsReadAfterAnUnknownOutcome(t)
 }
 
 func TestTemporaryTablesCommitNothing(t *testing.T) {
