@@ -23,8 +23,6 @@ import (
 // A backup that follows begins a round this often, or half as often while it finds nothing new.
 const roundEvery = 5 * time.Second
 
-var noProcedure = sqlerr.Code{Number: 1305}
-
 // backupRun is one run of varve backup.
 type backupRun struct {
 	cmd        *cobra.Command
@@ -107,8 +105,7 @@ func urlForNodes(url string) (string, error) {
 func (b *backupRun) call(ctx context.Context, subject, name string, args ...any) ([]map[string]string, error) {
 	rows, err := b.admin.insist(ctx, func(err error, failingFor time.Duration) bool {
 		again := isFailover(err, failingFor) ||
-			b.follow && !hasCode(err, sqlerr.UnknownDatabase) && !hasCode(err, noProcedure) &&
-				(b.worked.Load() || classify(err).status != exitUsage && !hasCode(err, sqlerr.Unsupported))
+			b.follow && !hasCode(err, sqlerr.UnknownDatabase) && (b.worked.Load() || classify(err).status != exitUsage && !hasCode(err, sqlerr.Unsupported))
 		if again {
 			b.cmd.PrintErrf("%s: trying again: %v\n", subject, classify(err))
 		}
@@ -127,7 +124,7 @@ func (b *backupRun) call(ctx context.Context, subject, name string, args ...any)
 // seeOff starts a last round for each database that has lost a name, or with "" has been dropped, since the backup began.
 func (b *backupRun) seeOff(ctx context.Context, name string) error {
 	departures, err := b.call(ctx, "dropped databases", "backup_departures", name, b.to)
-	if hasCode(err, noProcedure) { // a node of 0.3.0 has answered, during an upgrade
+	if hasCode(err, sqlerr.UnknownDatabase) { // which is how a node of 0.3.0, during an upgrade, says that it has no such procedure
 		return nil
 	}
 	for _, d := range departures {

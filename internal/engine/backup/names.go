@@ -169,8 +169,10 @@ func lastHolder(name string, found, unfinished []holder) (Found, error) {
 		found = kept
 	}
 	last := found[len(found)-1]
-	// A later round of an earlier holder is its last one, or shows that it has got the name back.
-	if last.Naming == nil && slices.ContainsFunc(found, func(h holder) bool { return h.Naming == nil && h.Periods.Until() > last.Periods.Until() }) {
+	// A later round of an earlier holder is its last one, unless it has got the name back, which takes a commit.
+	if last.Naming == nil && slices.ContainsFunc(found, func(h holder) bool {
+		return h.Naming == nil && h.Periods.Until() > last.Periods.Until() && h.Latest.Archived.Time > last.entered
+	}) {
 		return Found{}, fmt.Errorf("%w: it does not say which database was the last to be called %q, so give an ID instead: it holds %s", ErrRefused, name, describe(found))
 	}
 	result := Found{Manifest: last.Manifest}

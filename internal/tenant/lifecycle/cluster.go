@@ -36,12 +36,15 @@ func (s *Manager) FindCluster(ctx context.Context, r RecoveryRequest) (c Cluster
 			return err
 		}
 		m, err := store.Last(ctx, base.SystemDatabase, look)
-		if err == nil && m.Latest != nil {
+		switch {
+		case err != nil:
+			return adviseReadOnly(r, err)
+		case m.Latest != nil && r.At >= m.Periods[0].From:
 			c, err = s.backedUpCluster(ctx, store, m, r.At)
-		} else if err == nil {
-			c, err = s.sampledCluster(ctx, store, r)
+		default:
+			c, err = s.sampledCluster(ctx, store, m, r)
 		}
-		return adviseReadOnly(r, err)
+		return err
 	})
 	return c, err
 }

@@ -65,6 +65,8 @@ func (s *Manager) LastRound(ctx context.Context, r BackupRequest, until base.Tim
 	m, err := store.Recent(ctx, source.ID)
 	if err != nil || m.Periods.Until() >= until {
 		return err
+	} else if m.Latest == nil && !keepsHistoryOfNames(s.System.Last()) {
+		return nil // it would be entered after its successor, and so be taken for the name's last holder
 	} else if m.Latest == nil {
 		if erased, err := s.wasErased(ctx, store, source); err != nil || erased {
 			return err

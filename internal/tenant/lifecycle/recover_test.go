@@ -154,12 +154,16 @@ func TestABackupOfRelease030LeavesWhatItCannotTellToTheOperator(t *testing.T) {
 		r.recovered(lifecycle.RecoveryRequest{Database: old.String(), At: at}, "second")
 		time.Sleep(time.Second)
 		r.backUp(old.String(), false)
+		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: backup.End}, "first")
+		r.must(second(r.Undrop(r.ctx, old.String(), "back")))
+		r.must(r.Rename(r.ctx, "back", "", "shop", true))
+		r.backUp("shop", false)
 		r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: backup.End})), backup.ErrRefused)
 
 		r.must(r.System.Apply(r.ctx, system.Change{Finalise: version.Release040}))
 		r.runBackup("", "", toTheEnd)
 		r.cluster("", at, "^$")
-		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: backup.End}, "first")
+		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: backup.End}, "second")
 	})
 }
 
@@ -178,7 +182,8 @@ func TestAReplicaSaysWhichNamesAndAccountsItLacks(t *testing.T) {
 		})
 		r.cluster(url, backup.End, "^the name of database "+r.open("shop").ID().String())
 		url = r.replicate(func(name string) bool {
-			return !slices.Contains(before, name) && (slices.Contains(during, name) || strings.HasPrefix(name, base.SystemDatabase.String()+"/archive/"))
+			return strings.HasPrefix(name, base.SystemDatabase.String()) && !slices.Contains(before, name) &&
+				(slices.Contains(during, name) || strings.Contains(name, "/archive/"))
 		})
 		r.cluster(url, backup.End, "changes to names, accounts and settings after .* are lost")
 		if lacks := r.recovered(lifecycle.RecoveryRequest{Database: "shop", URL: url, At: backup.End}, "old"); len(lacks) == 0 {
@@ -242,6 +247,23 @@ func TestARecoveryThatCannotFinishItsCopySaysWhy(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		if progress, err := r.RecoveryProgress(r.ctx, "copy"); progress != nil || err != nil {
 			t.Errorf("with the object back, its progress is %v", err)
+		}
+	})
+}
+
+func TestRostersStillServeForTheTimesBeforeTheSystemDatabasesHistory(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.runBackup("", "", toTheEnd)
+		at := later()
+		for range 5 {
+			time.Sleep(time.Hour)
+			r.must(r.SetPace(r.ctx, "shop", 0))
+		}
+		r.must(r.System.Apply(r.ctx, system.Change{Finalise: version.Release040}))
+		r.runBackup("", "", toTheEnd)
+		if c := r.cluster("", at, "^$"); len(c.Databases) != 1 {
+			t.Errorf("it has %v", c.Databases)
 		}
 	})
 }

@@ -16,7 +16,8 @@ import (
 
 // sampledCluster is FindCluster for a backup of release 0.3.0, which has only a roster for each run that found a change.
 // What two rosters agree on is taken to have held between them. The rest is left to the operator.
-func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, r RecoveryRequest) (c Cluster, _ error) {
+// later is the backup of the system database, which is empty, or begins after the time that is asked for.
+func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, later *backup.Manifest, r RecoveryRequest) (c Cluster, _ error) {
 	before, after, err := store.Rosters(ctx, r.At)
 	if err == nil && before != nil && after == nil && !r.ReadOnly { // a link that proved it the last would say that it still held
 		if err = store.AwaitFresh(ctx); err == nil {
@@ -26,6 +27,8 @@ func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, r Rec
 	switch {
 	case err != nil:
 		return c, err
+	case later.Latest != nil && (cmp.Or(before, after) == nil || cmp.Or(before, after).IsSuperseded()):
+		return s.backedUpCluster(ctx, store, later, r.At) // which says what it holds
 	case before == nil && after == nil:
 		return s.replicatedCluster(ctx, store, r)
 	case cmp.Or(before, after).IsSuperseded():
