@@ -565,9 +565,10 @@ func TestMovingInListsEveryProblem(t *testing.T) {
 	t.Parallel()
 	m := newMoving(t, startOldMySQL(t, "--binlog-format=MIXED", "--binlog-row-image=MINIMAL"), startLoneNode(t), "shop")
 	m.inSession(`CREATE TABLE fine (id INT); CREATE TABLE searched (t TEXT, FULLTEXT (t) WITH PARSER ngram); CREATE TABLE regional (t TEXT CHARSET gbk); CREATE TABLE plain (id INT) ENGINE MyISAM;
-		CREATE FUNCTION unit() RETURNS INT DETERMINISTIC RETURN 1; CREATE VIEW ones AS SELECT unit(); CREATE EVENT daily ON SCHEDULE EVERY 1 DAY DO SET @a = 1;
+		CREATE FUNCTION unit() RETURNS INT DETERMINISTIC RETURN 1; CREATE VIEW ones AS SELECT unit();
+		CREATE FUNCTION uuid_to_bin(s TEXT) RETURNS INT NO SQL RETURN 1; CREATE VIEW own AS SELECT old_shop.uuid_to_bin(''); CREATE EVENT daily ON SCHEDULE EVERY 1 DAY DO SET @a = 1;
 		CREATE USER mover, guarded IDENTIFIED BY 'p'; GRANT SELECT, SHOW VIEW, EVENT, RELOAD ON *.* TO mover`)
-	problems := []string{"table searched: .*ngram", "table regional: .*gbk", "table plain: it is MyISAM", "event daily",
+	problems := []string{"table searched: .*ngram", "table regional: .*gbk", "table plain: it is MyISAM", "event daily", "function uuid_to_bin: .*built-in", "view own: .*built-in",
 		"binlog_format: it is 'MIXED'", "binlog_row_image", "privilege TRIGGER", "privilege REPLICATION SLAVE", "privilege REPLICATION CLIENT"}
 	for _, flag := range []string{"--dry-run", "--follow"} {
 		if out := m.start(flag, "--from", "mysql://mover@"+m.old.address+"/old_shop").expect(1, problems...); regexp.MustCompile("table fine|function unit|view ones").MatchString(out) {

@@ -91,9 +91,6 @@ func TestTheLossOfAReadLockDisconnectsItsHolder(t *testing.T) {
 		root := r.dial("c", "root@/").must("call varve.move('d', 'b')")
 		holder := r.dial(node, "root@/d").must("lock tables t read local", "select * from t")
 		root.must("call varve.move('d', 'c')", "update d.t set v = v + 1")
-		if got := holder.run("select v from t"); !strings.HasPrefix(got, "error 5000") {
-			t.Errorf("got %s", got)
-		}
 		holder.expect("disconnected", "select v from t")
 	}
 }

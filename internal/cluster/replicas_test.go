@@ -106,7 +106,7 @@ func TestTransactionOnAReplicaKeepsItsSnapshot(t *testing.T) {
 		c.expect("error 1235", "select get_lock('m', 0)")
 		c.expect("error 1235", "select v from t as of now(6)")
 		c.expect("(10)", "call p()")
-		c.expect("(10)", "select v from t for share")
+		c.expect("error 1235", "select v from t for share")
 		c.must("commit").expect("(11)", "select v from t")
 	}
 }

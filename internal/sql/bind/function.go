@@ -51,6 +51,19 @@ func IsBuiltIn(ctx *sql.Context, name string) bool {
 		slices.Contains([]string{"date_add", "date_sub", "grouping", "any_value", parse.MemberOf}, name)
 }
 
+// Unqualified is Statement.Unqualified, unless that would turn the call of a stored function into that of a built-in one.
+func Unqualified(ctx *sql.Context, st *parse.Statement, database string) (_ string, err error) {
+	parse.Inspect(st.AST, func(node any) {
+		if call, ok := node.(sqlparser.FuncExpr); ok && !call.Qualifier.IsEmpty() && IsBuiltIn(ctx, call.Name.String()) {
+			err = sqlerr.Unsupported.New("Stored code cannot call the function %s, which has the name of a built-in one; rename it", call.Name)
+		}
+	})
+	if err != nil {
+		return "", err
+	}
+	return st.Unqualified(database)
+}
+
 // IsStoredCall reports whether a call can only be of a stored function.
 func IsStoredCall(ctx *sql.Context, call *sqlparser.FuncExpr) bool {
 	return !call.Qualifier.IsEmpty() || !IsBuiltIn(ctx, call.Name.String())

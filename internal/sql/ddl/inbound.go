@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/inbound"
@@ -48,7 +49,7 @@ func (h confinedHost) refusal() error {
 func runImported(ctx *sql.Context, host confinedHost, def *inbound.Definition) (err error) {
 	defer sqlerr.Catch(&err)
 	options := sql.LoadSqlMode(ctx).ParserOptions()
-	st := must(parse.ParseOne(must(must(parse.ParseOne(def.Text, options)).Unqualified(def.Original)), options))
+	st := must(parse.ParseOne(must(bind.Unqualified(ctx, must(parse.ParseOne(def.Text, options)), def.Original)), options))
 	if create, ok := st.AST.(*parse.CreateTable); ok && create.Query != nil {
 		refuse("CREATE TABLE ... SELECT was logged as a statement; the source needs binlog_format = ROW in every session")
 	} else if _, isStep := st.AST.(*parse.ApplyImport); isStep || st.Kind != parse.Define || st.Is(parse.Administers) {

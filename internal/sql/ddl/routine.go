@@ -32,7 +32,7 @@ func (r *runner) createRoutine(spec *sqlparser.ProcedureSpec) {
 			refuse("A function cannot return a ZEROFILL type; return a string, and pad it with LPAD()")
 		}
 		if bind.IsBuiltIn(r.ctx, named) {
-			r.failUnless(true, code(1585, "HY000").New("This function '%s' has the same name as a native function", named))
+			r.checkHidden(named)
 		}
 	}
 	check(procedure.WalkProcedure(r.ctx, spec, c.db.GetCollation(r.ctx), checker))
@@ -42,6 +42,18 @@ func (r *runner) createRoutine(spec *sqlparser.ProcedureSpec) {
 	}
 	stored, _ := c.routine(named)
 	check(c.db.SetRoutine(r.ctx, of, named, &stored))
+}
+
+// beyondMySQL has the built-in functions that MySQL 8.4 lacks.
+var beyondMySQL = strings.Fields(`distance from_vector is_binary last_commit_time st_equal st_perimeter string_to_vector to_vector
+	vec_distance vec_distance_cosine vec_distance_euclidean vec_distance_l2_squared vec_fromtext vec_totext vector_to_string`)
+
+// checkHidden is for a function that a built-in one would hide. That is refused unless MySQL would hide it too. An import may come from a server that does not.
+func (r *runner) checkHidden(named string) {
+	if storage.IsImport(r.ctx) || slices.Contains(beyondMySQL, strings.ToLower(named)) {
+		refuse("The function %s has the name of a built-in one, which would be called in its place; rename it", named)
+	}
+	r.failUnless(true, code(1585, "HY000").New("This function '%s' has the same name as a native function", named))
 }
 
 // checkSyntax refuses what could not be read back as it is meant.
@@ -60,9 +72,6 @@ func (c *storedCode) checkSyntax() {
 			c.checkReturning(node.Returning)
 		case sqlparser.FuncExpr:
 			checkMemberOf(c.db, node)
-			if !node.Qualifier.IsEmpty() && bind.IsBuiltIn(c.ctx, node.Name.String()) { // stored text does not name its database
-				refuse("Stored code cannot call the function %s, which has the name of a built-in one; rename it", node.Name)
-			}
 		}
 	})
 }

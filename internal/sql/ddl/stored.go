@@ -98,7 +98,7 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 	c.checkSyntax()
 	mode := sql.LoadSqlMode(c.ctx)
 	edited := must(parse.ParseOne(c.edits.Apply(checkText(c.st.Text)), mode.ParserOptions()))
-	final := must(parse.ParseOne(must(edited.Unqualified(c.db.Name())), mode.ParserOptions()))
+	final := must(parse.ParseOne(must(bind.Unqualified(c.ctx, edited, c.db.Name())), mode.ParserOptions()))
 	if c.st.Params > 0 {
 		fail(errViewVariable.New("A view, a trigger or a procedure cannot contain a placeholder"))
 	}

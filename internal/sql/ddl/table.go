@@ -204,6 +204,7 @@ func sameDatabase(a, b name) {
 
 func (r *runner) checkNewName(d *storage.Database, from, to string) {
 	checkName(errTableName, parse.TableObject, to)
+	check(d.UseForRename(r.ctx, from, to))
 	if catalog.SameName(from, to) { // it only gets another spelling
 		return
 	} else if r.isTaken(d, to) {

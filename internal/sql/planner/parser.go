@@ -210,7 +210,7 @@ func (p *Parser) withoutOriginalName(st *parse.Statement) (*parse.Statement, err
 	if original == "" || st.Kind != parse.Define {
 		return st, nil
 	}
-	text, err := st.Unqualified(original)
+	text, err := bind.Unqualified(nil, st, original)
 	if err != nil || text == st.Text {
 		return st, err
 	}

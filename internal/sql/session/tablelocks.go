@@ -23,13 +23,13 @@ import (
 )
 
 var (
-	errLockedForRead = sqlerr.Code{Number: 1099, State: "HY000"}
-	errNotLocked     = sqlerr.Code{Number: 1100, State: "HY000"}
-	errUnlocked      = fmt.Errorf("%w: a table was unlocked after the snapshot was taken", txn.ErrConflict)
+	errLockedForRead  = sqlerr.Code{Number: 1099, State: "HY000"}
+	errNotLocked      = sqlerr.Code{Number: 1100, State: "HY000"}
+	errSharedSnapshot = sqlerr.Unsupported.New("A READ ONLY transaction cannot lock rows; begin it without READ ONLY, or leave out FOR SHARE")
+	errUnlocked       = fmt.Errorf("%w: a table was unlocked after the snapshot was taken", txn.ErrConflict)
 )
 
-// lockTables runs LOCK TABLES. If all the locks are READ LOCAL, as a dump's are, the session wants only to see the
-// tables stand still. It gets a snapshot, which does that without stopping a database for the length of a dump.
+// lockTables runs LOCK TABLES. If all the locks are READ LOCAL, the session also gets a snapshot.
 func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error {
 	if l.Borrowed {
 		return lockset.ErrHeld
@@ -39,14 +39,14 @@ func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) erro
 	}
 	l.ReleaseTables()
 	d, claims, err := l.claimsOf(ctx, lock)
-	if err != nil {
+	if err == nil && d != nil && l.holdsOthersOff(lock) {
+		err = l.takeTables(ctx, d, claims)
+	}
+	if err != nil || d != nil && !isLocal(lock) {
 		return err
 	}
-	if d != nil && slices.ContainsFunc(lock.Tables, holdsOthersOff) {
-		return l.takeTables(ctx, d, claims)
-	}
 	l.tx.mode = txnmode.ReadLocks
-	for _, c := range claims { // the snapshot is taken at the first read, so after any holder of a WRITE lock has finished
+	for _, c := range claims.All() { // the snapshot is taken at the first read, so after any holder of a WRITE lock has finished
 		if err := l.useTable(ctx, d, c); err != nil && err != errUnlocked {
 			l.tx.abort()
 			return err
@@ -55,7 +55,7 @@ func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) erro
 	return nil
 }
 
-func (l *lockHost) takeTables(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) error {
+func (l *lockHost) takeTables(ctx *sql.Context, d *storage.Database, claims tablelock.Claims) error {
 	lock, err := d.TableLocks.Lock(l.waits.observe(ctx), claims, l.waiter(d))
 	if err != nil {
 		return lockError(err, "")
@@ -64,8 +64,8 @@ func (l *lockHost) takeTables(ctx *sql.Context, d *storage.Database, claims []ta
 }
 
 // claimsOf checks the tables of a LOCK TABLES. The database is nil if they are all the node's own, and only read.
-func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *storage.Database, claims []tablelock.Claim, err error) {
-	writes, holdsOff := slices.ContainsFunc(lock.Tables, locksForWrite), slices.ContainsFunc(lock.Tables, holdsOthersOff)
+func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *storage.Database, claims tablelock.Claims, err error) {
+	writes, holdsOff := slices.ContainsFunc(lock.Tables, locksForWrite), l.holdsOthersOff(lock)
 	l.tx.mode = txnmode.Reading
 	defer l.tx.abort()
 	for _, locked := range lock.Tables {
@@ -76,19 +76,19 @@ func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *st
 		}
 		switch {
 		case database == "":
-			return nil, nil, sql.ErrNoDatabaseSelected.New()
+			return nil, claims, sql.ErrNoDatabaseSelected.New()
 		case !privilege.IsStored(database) && writes:
-			return nil, nil, sqlerr.Unsupported.New("The tables of %s cannot be locked along with a WRITE lock", database)
+			return nil, claims, sqlerr.Unsupported.New("The tables of %s cannot be locked along with a WRITE lock", database)
 		case !privilege.IsStored(database):
 			continue
 		case d != nil && !system.SameName(d.Name(), database):
-			return nil, nil, sqlerr.TwoDatabases.New("LOCK TABLES cannot span databases")
+			return nil, claims, sqlerr.TwoDatabases.New("LOCK TABLES cannot span databases")
 		}
 		if l.vars.Temporary.Find(database, table) != nil { // which needs no lock
 			if d, err = l.databases.Open(ctx, database); err != nil {
-				return nil, nil, err
+				return nil, claims, err
 			} else if d.Elsewhere() != nil {
-				return nil, nil, l.tx.needs(d.Elsewhere())
+				return nil, claims, l.tx.needs(d.Elsewhere())
 			}
 			continue
 		}
@@ -97,63 +97,47 @@ func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *st
 			needed = append(needed, sql.PrivilegeType_LockTables)
 		}
 		if err := l.access.CheckVisible(ctx, database, table); err != nil {
-			return nil, nil, err
+			return nil, claims, err
 		}
 		if d, err = l.databases.Open(ctx, database); err != nil {
-			return nil, nil, err
+			return nil, claims, err
 		}
 		if err := l.access.AuthorizeMention(ctx, d, plan.Privilege{Database: database, Table: table}, needed...); err != nil {
-			return nil, nil, err
+			return nil, claims, err
 		}
-		more, err := l.claim(ctx, d, table, locked)
-		if err != nil {
-			return nil, nil, err
+		if err := l.claim(ctx, d, &claims, table, locked); err != nil {
+			return nil, claims, err
 		}
-		claims = append(claims, more...)
 	}
 	return d, claims, nil
 }
 
-// claim checks that a table or view can be locked, and returns what that takes.
-func (l *lockHost) claim(ctx *sql.Context, d *storage.Database, name string, locked *sqlparser.TableAndLockType) ([]tablelock.Claim, error) {
+// claim checks that a table or view can be locked, and adds what that takes.
+func (l *lockHost) claim(ctx *sql.Context, d *storage.Database, claims *tablelock.Claims, name string, locked *sqlparser.TableAndLockType) error {
 	if d.Elsewhere() != nil {
-		return nil, l.tx.needs(d.Elsewhere())
+		return l.tx.needs(d.Elsewhere())
 	}
-	claims := []tablelock.Claim{{Table: catalog.Fold(name)}}
+	named := tablelock.Claim{Table: catalog.Fold(name)}
 	if locksForWrite(locked) {
-		claims[0].Mode = tablelock.Write
+		named.Mode = tablelock.Write
 	}
-	if table, err := d.Table(ctx, name); table != nil || err != nil {
-		return claims, err
+	claims.Named = append(claims.Named, named)
+	reach := reach{ctx: ctx, db: d, parser: l.parser, claims: claims, called: map[routineName]bool{}}
+	if table, err := d.Table(ctx, name); err != nil {
+		return err
+	} else if table != nil {
+		return reach.table(name, named.Mode)
 	}
 	_, err := l.parser.View(ctx, d, name)
 	if err == nil && locksForWrite(locked) {
 		err = sqlerr.Unsupported.New("A view cannot be locked for WRITE; name its tables")
 	} else if err == nil {
-		claims, err = l.addViewsTables(ctx, d, claims)
+		err = reach.table(name, named.Mode)
 	}
 	if unconfirmed := l.tx.confirm(ctx, err != nil); unconfirmed != nil {
-		return nil, unconfirmed
+		return unconfirmed
 	}
-	return claims, err
-}
-
-// addViewsTables adds a Read claim on each name that a claimed view reads from, through any depth of views.
-func (l *lockHost) addViewsTables(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) ([]tablelock.Claim, error) {
-	for i := 0; i < len(claims); i++ {
-		found, err := l.parser.View(ctx, d, claims[i].Table)
-		if sql.ErrTableNotFound.Is(err) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		for _, name := range parse.TablesRead(found.View.Query) {
-			if c := (tablelock.Claim{Table: catalog.Fold(name)}); !slices.Contains(claims, c) {
-				claims = append(claims, c)
-			}
-		}
-	}
-	return claims, nil
+	return err
 }
 
 // unlockTables runs UNLOCK TABLES, which commits only if the session has locked some.
@@ -223,7 +207,15 @@ func locksForWrite(t *sqlparser.TableAndLockType) bool {
 	return t.Lock != sqlparser.LockRead && t.Lock != sqlparser.LockReadLocal
 }
 
-func holdsOthersOff(t *sqlparser.TableAndLockType) bool { return t.Lock != sqlparser.LockReadLocal }
+func isLocal(lock *sqlparser.LockTables) bool {
+	return !slices.ContainsFunc(lock.Tables, func(t *sqlparser.TableAndLockType) bool { return t.Lock != sqlparser.LockReadLocal })
+}
+
+// holdsOthersOff is false for the READ LOCAL of a dump tool. That reads only on its own connection, so it cannot
+// tell its snapshot from a lock, which would stop the database for the length of the dump.
+func (l *lockHost) holdsOthersOff(lock *sqlparser.LockTables) bool {
+	return !l.dumping() || !isLocal(lock)
+}
 
 func lockError(err error, table string) error {
 	switch {
@@ -243,6 +235,9 @@ func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 		if err := s.tx.refuseWrite(d); err != nil {
 			return err
 		}
+	}
+	if mode, st := s.tx.mode, s.run.statement; (mode == txnmode.ExplicitReadOnly || mode == txnmode.ImplicitReadOnly) && c.Mode == tablelock.Read && st.Kind != parse.Read && st.Is(parse.Locks) {
+		return errSharedSnapshot
 	}
 	return s.locks.useTable(ctx, d, c)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -100,6 +101,9 @@ func (w *tableWriter) resolve(ref *reference, toParent bool) error {
 	name, columns := ref.Table, ref.Columns
 	if toParent {
 		name, columns = ref.Parent, ref.ParentColumns
+	}
+	if err := session(w.ctx).UseTable(w.ctx, w.db, tablelock.Claim{Table: catalog.Fold(name)}); err != nil {
+		return err
 	}
 	other, err := w.db.Table(w.ctx, name)
 	if err != nil {

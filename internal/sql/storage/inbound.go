@@ -73,6 +73,9 @@ type asImporter struct{}
 
 func isImporter(ctx context.Context) bool { return ctx.Value(asImporter{}) != nil }
 
+// IsImport reports whether a statement comes from another server, or from a dump that varve import is loading.
+func IsImport(ctx *sql.Context) bool { return isImporter(ctx) || session(ctx).Staging() }
+
 // RefuseWhileMovingIn precedes any change. The transaction cannot commit if an import begins.
 func (d *Database) RefuseWhileMovingIn(ctx *sql.Context) error {
 	tx, err := d.txn(ctx)

@@ -11,7 +11,9 @@ package tablelock
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +40,30 @@ type Claim struct {
 
 func (c Claim) conflictsWith(other Claim) bool {
 	return c.Table == other.Table && (c.Mode == Write || other.Mode == Write)
+}
+
+// Claims is what one LOCK TABLES takes.
+type Claims struct {
+	Named   []Claim
+	implied map[Claim]bool
+}
+
+// Imply adds a claim that the statement need not have named, and reports whether it is new.
+func (c *Claims) Imply(claim Claim) bool {
+	if c.implied == nil {
+		c.implied = map[Claim]bool{}
+	}
+	had := c.implied[claim]
+	c.implied[claim] = true
+	return !had
+}
+
+// All returns those that are named or implied.
+func (c *Claims) All() []Claim {
+	for _, claim := range c.Named {
+		c.Imply(claim)
+	}
+	return slices.SortedFunc(maps.Keys(c.implied), func(a, b Claim) int { return strings.Compare(a.Table, b.Table) })
 }
 
 var (
@@ -82,8 +108,9 @@ type Manager struct {
 type Lock struct {
 	manager *Manager
 	session lock.Label
-	claims  []Claim
-	granted bool     // guarded by the manager's mutex
+	named   []Claim
+	claims  []Claim  // guarded by the manager's mutex
+	granted bool     // likewise
 	since   base.Seq // likewise; its holder's commits come after this
 }
 
@@ -96,8 +123,8 @@ func (a Awaited) BeganBefore(seq base.Seq) bool { return len(a) > 0 && slices.Mi
 func (l *Lock) conflictsWith(c Claim) bool { return slices.ContainsFunc(l.claims, c.conflictsWith) }
 
 // Lock waits until it can take all the claims.
-func (m *Manager) Lock(ctx context.Context, claims []Claim, w Waiter) (*Lock, error) {
-	l := &Lock{manager: m, session: w.Session, claims: claims}
+func (m *Manager) Lock(ctx context.Context, claims Claims, w Waiter) (*Lock, error) {
+	l := &Lock{manager: m, session: w.Session, claims: claims.All(), named: claims.Named}
 	m.mu.Lock()
 	m.locks = append(m.locks, l)
 	m.anyLocks.Store(true)
@@ -128,6 +155,17 @@ func (m *Manager) blockersOfLockLocked(l *Lock) (blockers []lock.Label) {
 		u.mu.Unlock()
 	}
 	return blockers
+}
+
+// Rename extends a Write lock on a table to its new name. The caller must have a Write use of both, so the lock is its own.
+func (m *Manager) Rename(from, to string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.locks {
+		if l.granted && slices.Contains(l.claims, Claim{from, Write}) && !slices.Contains(l.claims, Claim{to, Write}) {
+			l.claims = append(l.claims, Claim{to, Write})
+		}
+	}
 }
 
 // Blockers returns the sessions that one is waiting for here.
@@ -189,7 +227,7 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter
 	if m.TryUse(u, c, w.Session) {
 		return nil, nil
 	}
-	if own != nil && c.Mode == Write && own.conflictsWith(c) && !slices.Contains(own.claims, c) {
+	if own != nil && c.Mode == Write && slices.ContainsFunc(own.named, c.conflictsWith) && !slices.Contains(own.claims, c) {
 		return nil, ErrLockedForRead
 	}
 	// A new transaction queues behind a lock that is waiting, or that would starve. One that has used a table, or

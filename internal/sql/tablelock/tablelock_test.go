@@ -34,7 +34,7 @@ func TestAUseNeverOverlapsALockThatRacesWithIt(t *testing.T) {
 		})
 	}
 	for range 500 {
-		l, err := m.Lock(t.Context(), []Claim{claim}, waiter(4))
+		l, err := m.Lock(t.Context(), Claims{Named: []Claim{claim}}, waiter(4))
 		if err != nil {
 			t.Fatal(err)
 		}
