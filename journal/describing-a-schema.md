@@ -63,6 +63,4 @@ But drizzle-kit looks in `information_schema`, and altered such a column at ever
 ## What is left
 
 - A stand-in brings a database's whole catalog from its owner, even for a question about one table.
-- The index finds a name as the catalog does, by its lower case. The columns' collation also ignores accents, so a
-  query that cannot use the index may match `é` with `e` where one that can does not.
 - A view is shown as it was written, [except for `||` as concatenation](bugs/an-old-view-was-dumped-with-pipes.md).

@@ -19,12 +19,11 @@ const (
 )
 
 var excuses = []excuse{
-	// MySQL refuses these, and Varve does the obvious thing: bytes or a number where text is wanted, and an unsigned result below 0.
+	// MySQL refuses these, and Varve does the obvious thing: bytes or a number where text is wanted.
 	{``, bytes, onlyWeTake},
 	{`^json_(quote|unquote|object)`, `^[\d.]+e-?\d+ `, onlyWeTake},
 	{`^json_(length|depth)`, `^null int`, onlyWeTake},
 	{`^strcmp`, temporal, onlyWeTake},
-	{`^1 - `, `year`, onlyWeTake},
 	{`^round\(1250`, huge, onlyWeTake},
 
 	// MySQL's own bugs, where a number wraps round or loses its upper bits. Varve gives NULL with a warning, or the nearest value.
@@ -73,8 +72,8 @@ var excuses = []excuse{
 	{`^nullif`, temporal + `|year`, `but TEXT`},
 	{``, `^null $`, `^TEXT but BINARY`},
 	{`^group_concat\(distinct`, `bit\(8\)`, `^TEXT but BINARY`},
-	// It keeps text, and so refuses what is not UTF-8, if bytes are quoted, put in a string or used as a format.
-	{`^(insert|lpad|replace|quote|date_format)\(`, bytes, `^BINARY but TEXT`},
+	// It keeps text, and so refuses what is not UTF-8, if bytes are quoted or used as a format.
+	{`^(quote|date_format)\(`, bytes, `^BINARY but TEXT`},
 }
 
 // placeholderExcuses are for the calls whose awkward value is sent for a placeholder.
@@ -89,7 +88,12 @@ var placeholderExcuses = []excuse{
 	// a date without a month or a day is computed with,
 	{`\$d|c37`, `^(0|200|1e6|0\.049|1e-20|0\.25e0|'0000-00-00') `, ``},
 	// a time that could be a date, as 10:11:12 could, is taken for that day's midnight,
-	{`^(cast\(\$t|hour|minute|second|microsecond|time\(|time_format|extract)`, ``, `but \("(0|00:00:00(\.0)?|00 12 00 00 .*)"\)`},
+	{`^(cast\(\$t|hour|minute|second|microsecond|time\(|time_format|extract)`, ``, `but \("(0|00:00:00(\.0+)?|00 12 00 00 .*)"\)`},
+	{`^(cast\(\$t|hour|time\(|time_format|extract)`, `^'25:00:00\.000001'`, `but \("0?1`},
+	// a time that came with a date wraps round at midnight,
+	{`^(add|sub)time`, `as date|^'?[\d/-]{6,}[ T\d]`, `^\("(-|2[45]:)`},
+	// any bytes pass for valid JSON,
+	{`^json_valid`, bytes, `but \("1"\)`},
 	// CONV reads the hexadecimal digits 1e6 as a million, and CONVERT takes a number's digits for UTF-16.
 	{`^conv\(\$`, `^'?-?1e`, ``},
 	{`using utf16`, `^[^']`, ``},
@@ -99,6 +103,9 @@ var placeholderExcuses = []excuse{
 	{`\$t|^(subtime|extract)`, `^-?[\d.]+e-?\d+ `, mySQLIsNull},
 	{``, `^'1e400'`, ``},
 	{`like|^(lower|lcase|upper|ucase|quote)|as char`, `^unhex`, ``},
+
+	// Nor does anything define how a seed is rounded.
+	{`^rand`, `^2\.50 `, `but \("0\.9057697559760`},
 
 	// MySQL refuses these, and Varve does the obvious thing.
 	{`^json_(valid|object|quote|unquote)`, ``, onlyWeTake},

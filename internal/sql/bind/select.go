@@ -88,7 +88,7 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 		window.Input, node = node, window
 	}
 	beforeSort, afterLimit := q.assignments(false), []plan.Assignment(nil)
-	if !ast.QueryOpts.Distinct && (len(order) > 0 || ast.Limit != nil) {
+	if !ast.QueryOpts.Distinct {
 		beforeSort, afterLimit = q.splitAroundSort(order)
 	}
 	rel := relation{node: project(node, beforeSort), from: s}
@@ -111,9 +111,11 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 // splitAroundSort holds back a select list that has effects, such as @rank := @rank + 1, so that they happen
 // only for the rows that are returned, and in their order. What the sort reads is computed first. If that, or
 // HAVING, uses a variable which the statement assigns, nothing is held back, as the items may rely on each other.
+// To fail on a bad value, as the storedItems do, is such an effect.
 func (q *block) splitAroundSort(order []plan.SortKey) (beforeSort, afterLimit []plan.Assignment) {
-	all := q.assignments(false)
-	if !slices.ContainsFunc(all, func(a plan.Assignment) bool { return expr.Volatile(a.Value) }) {
+	all, stored := q.assignments(false), q.storedItems()
+	hasEffects := slices.ContainsFunc(all, func(a plan.Assignment) bool { return expr.Volatile(a.Value) })
+	if stored.Empty() && (!hasEffects || len(order) == 0 && q.ast.Limit == nil) {
 		return all, nil
 	}
 	var needed plan.ColumnSet
@@ -137,11 +139,26 @@ func (q *block) splitAroundSort(order []plan.SortKey) (beforeSort, afterLimit []
 	for _, a := range all {
 		if needed.Has(a.ID) {
 			beforeSort = append(beforeSort, a)
+		} else if stored.Has(a.ID) {
+			afterLimit = append(afterLimit, plan.Assignment{ID: a.ID, Value: expr.Strictly(a.Value)})
 		} else {
 			afterLimit = append(afterLimit, a)
 		}
 	}
 	return beforeSort, afterLimit
+}
+
+// storedItems returns the computed items that INTO gives to a routine's variables.
+func (q *block) storedItems() (ids plan.ColumnSet) {
+	if q.ast.Into == nil {
+		return ids
+	}
+	for i, name := range q.ast.Into.Variables {
+		if i < len(q.items) && q.items[i].Computed && !strings.HasPrefix(name.String(), "@") {
+			ids.Add(q.items[i].ID)
+		}
+	}
+	return ids
 }
 
 // withoutAssignment lets a sort by the item @previous := team AS team read the team alone, so that the item can be held back.

@@ -41,6 +41,7 @@ type Column struct {
 	Nullable      bool         `json:"nullable,omitempty"`
 	AutoIncrement bool         `json:"autoIncrement,omitempty"`
 	Default       string       `json:"default,omitempty"`
+	NoDefault     bool         `json:"noDefault,omitempty"` // after DROP DEFAULT, not even NULL is its default
 	OnUpdate      string       `json:"onUpdate,omitempty"`
 	Generated     string       `json:"generated,omitempty"`
 	Virtual       bool         `json:"virtual,omitempty"`
@@ -96,6 +97,8 @@ type Index struct {
 	Counted bool `json:"counted,omitempty"`
 	// Twin is the ID of those keys. It is given together with the index's own.
 	Twin ID `json:"twin,omitempty"`
+	// CastElements says that it is unique and multi-valued, and also has a key for what each element is cast to. One of release 0.3.0 has not.
+	CastElements bool `json:"castElements,omitempty"`
 }
 
 // Keyspaces points to the IDs of all the keys of a table's indexes: their own, and then their twins'.

@@ -146,6 +146,7 @@ func (e *edit) addSelected(result plan.Result) {
 	if table, ok := result.Table.(*storage.Table); ok && table.Schema().Columns[result.Ordinal].Type.Equals(result.Value.T) {
 		original := table.Table.Columns[result.Ordinal]
 		c = catalog.Column{Type: original.Type, Zerofill: original.Zerofill, Width: original.Width, Comment: original.Comment, OnUpdate: original.OnUpdate}
+		c.NoDefault = original.NoDefault
 		setExtra(&c, original.Bounds())
 		if original.AutoIncrement {
 			c.Default = "0"

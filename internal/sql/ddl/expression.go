@@ -197,7 +197,9 @@ func (e *edit) declareExpressions(defaults []*parse.DefaultClause) {
 		}
 	}
 	for _, clause := range defaults {
-		e.setDefault(e.column(clause.Column), clause.Value)
+		c := e.column(clause.Column)
+		e.setDefault(c, clause.Value)
+		c.NoDefault = clause.Value == nil && c.Nullable && c.Generated == ""
 	}
 	if len(e.declared) == 0 && len(defaults) == 0 {
 		return

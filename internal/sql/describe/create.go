@@ -96,7 +96,7 @@ func (c column) declaredDefault(ctx *sql.Context) (string, error) {
 	case computedDefault:
 		return enclosed(c.Default), nil
 	case noDefault:
-		return choose(c.Nullable && !c.isBlob() && c.Generated == "" && !c.AutoIncrement, "NULL", ""), nil
+		return choose(c.Nullable && !c.NoDefault && !c.isBlob() && c.Generated == "" && !c.AutoIncrement, "NULL", ""), nil
 	}
 	text, err := c.constant(ctx)
 	switch {

@@ -88,7 +88,7 @@ type listing struct {
 }
 
 var columnTypes = map[string]sql.Type{
-	"":       types.MustCreateString(sqltypes.VarChar, 256, sql.Collation_Information_Schema_Default),
+	"":       types.MustCreateString(sqltypes.VarChar, 256, sql.Collation_utf8mb3_tolower_ci), // it tells names apart as fold does
 	"text":   types.CreateLongText(sql.Collation_utf8mb4_general_ci),
 	"int":    types.Int64,
 	"uint":   types.Uint64,

@@ -50,6 +50,14 @@ func numeric(e Expr) Expr {
 	return coerce(e, types.Float64)
 }
 
+// term is numeric, but a YEAR or a BIT is unsigned, so that a result below 0 fails. A table may have kept such a result, and must still compute it.
+func (b *Builder) term(e Expr) Expr {
+	if k := kindOf(e.Type()); (k == kindYear || k == kindBit) && !b.InTable {
+		return coerce(e, types.Uint64)
+	}
+	return numeric(e)
+}
+
 // textAsDecimal is for DIV, which keeps all the digits of a string.
 func textAsDecimal(e Expr) Expr {
 	if k := kindOf(e.Type()); k == kindText || k == kindJSON || isBinaryString(e) {
@@ -63,7 +71,7 @@ func (b *Builder) Arithmetic(op Operator, left, right Expr) Expr {
 	if op == DivideInt {
 		left, right = textAsDecimal(left), textAsDecimal(right)
 	}
-	left, right = numeric(left), numeric(right)
+	left, right = b.term(left), b.term(right)
 	l, r := kindOf(left.Type()), kindOf(right.Type())
 	a := &arithmetic{op: op, left: left, right: right, in: kindSigned, t: types.Int64}
 	if l == kindUnsigned || r == kindUnsigned && op != Remainder {

@@ -29,6 +29,7 @@ type call struct {
 	declared *Padding // nil unless it calls a Routine
 
 	keptFromNarrowing bool // its collation is the first argument's, since the common one wouldNarrow that
+	keptFromOthers    bool // its collation is the first argument's, and release 0.3.0 may have taken another's
 }
 
 // apply returns a call of a function that is not in the table, such as an operator or a coercion.

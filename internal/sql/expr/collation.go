@@ -113,8 +113,7 @@ func (b *Builder) derive(all ...Expr) derivation {
 	return common
 }
 
-// changesFirstString reports whether the result is the first argument with something put in. In MySQL that argument
-// alone decides the collation. Here the others have a say too, unless that could lose a character.
+// changesFirstString reports whether the result is the first argument with something put in. That argument alone then decides the collation.
 func (c *call) changesFirstString() bool {
 	switch c.name() {
 	case "replace", "insert", "lpad", "rpad":
@@ -161,15 +160,17 @@ func (b *Builder) tieBreak(d derivation) int {
 	return rank
 }
 
-// precedence ranks bytes first, then the wider character set, then a _bin collation.
+// precedence ranks bytes first, then the wider character set, then a _bin collation. That of information_schema's names comes last in its set.
 func precedence(collation sql.CollationID) int {
 	ranks := map[sql.CharacterSetID]int{
 		sql.CharacterSet_binary: 5, sql.CharacterSet_utf8mb4: 4, sql.CharacterSet_utf32: 3, sql.CharacterSet_utf16: 2,
 		sql.CharacterSet_utf8mb3: 1, sql.CharacterSet_ascii: -1,
 	}
-	rank := 2 * ranks[collation.CharacterSet()]
+	rank := 3 * ranks[collation.CharacterSet()]
 	if strings.HasSuffix(collation.Name(), "_bin") {
 		rank++
+	} else if collation == sql.Collation_utf8mb3_tolower_ci {
+		rank--
 	}
 	return rank
 }

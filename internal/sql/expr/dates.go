@@ -228,11 +228,17 @@ func timestamp(a *Arguments) any {
 
 // timeDiff is NULL unless both are dates with times, both dates alone, or both TIMEs.
 func timeDiff(a *Arguments) any {
-	if a.hasDate(0) != a.hasDate(1) || (kindOf(a.at(0).t) == kindDate) != (kindOf(a.at(1).t) == kindDate) {
-		return nil
-	} else if a.hasDate(0) {
+	if some(a.call.args, kind.hasDate) && !some(a.call.args, kindSpan.is) || a.hasDate(0) && a.hasDate(1) { // beside a date, text is one too
+		_, toKnown := a.at(0).anyDate(a.Env)
+		_, fromKnown := a.at(1).anyDate(a.Env)
+		to, from := a.at(0).moment(a.Env), a.at(1).moment(a.Env)
+		if !toKnown || !fromKnown || to.timed != from.timed {
+			return nil
+		}
 		const ample = 10_000 * time.Hour
-		return a.clamp(max(min(a.at(0).moment(a.Env).Sub(a.at(1).moment(a.Env).Time), ample), -ample))
+		return a.clamp(max(min(to.Sub(from.Time), ample), -ample))
+	} else if a.hasDate(0) || a.hasDate(1) {
+		return nil
 	}
 	to, toKnown := a.span(0)
 	from, fromKnown := a.span(1)

@@ -210,16 +210,13 @@ func (b *Builder) build(f *Function, args ...Expr) (Expr, error) {
 	}
 	common := b.derive(d.strings()...)
 	d.collation, d.level = common.collation, common.level
-	if d.changesFirstString() && isRawLiteral(d.args[0]) {
-		d.collation = sql.Collation_binary
+	if d.changesFirstString() {
+		d.takeFirstCollation(common)
 	}
 	for i, letter := range letters {
 		if letter == 'S' || letter == 's' && strings.Contains(letters, "S") {
 			d.args[i] = decodedFor(d.collation, d.args[i])
 		}
-	}
-	if d.changesFirstString() && wouldNarrow(common.collation, d.args[0]) {
-		d.collation, d.level, d.keptFromNarrowing = collationOf(d.args[0].Type()), levelOf(d.args[0]), true
 	}
 	d.t = f.Result.settle(d)
 	if d.instead != nil || d.err != nil {
@@ -230,6 +227,13 @@ func (b *Builder) build(f *Function, args ...Expr) (Expr, error) {
 		d.level = min(d.level, ofRoutine)
 	}
 	return d.WithChildren(d.args), nil
+}
+
+// takeFirstCollation gives a call the collation of its first argument, in place of the one that all have in common.
+func (d *draft) takeFirstCollation(common derivation) {
+	first := d.b.derive(d.args[0])
+	d.collation, d.level = first.collation, first.level
+	d.keptFromNarrowing, d.keptFromOthers = wouldNarrow(common.collation, d.args[0]), first != common
 }
 
 // strings returns the arguments that have a say in the collation.

@@ -220,7 +220,7 @@ func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 				pattern, retryText, retryPattern = restOfPattern, text, restOfPattern
 				continue
 			}
-			if r, rest := m.cut(text); wanted == anyOne || order.alike(wanted, r) {
+			if r, rest := m.cut(text); wanted == anyOne || order.matches(wanted, r) {
 				text, pattern = rest, restOfPattern
 				continue
 			}
@@ -233,6 +233,13 @@ func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 		text, pattern = retryText, retryPattern
 	}
 	return strings.TrimLeft(pattern, "%") == "", nil
+}
+
+// matches is alike, as LIKE has it. There a character that the collation's table of weights lacks matches only itself.
+// No table has the ideographs, and that of utf8mb4_unicode_ci has nothing above U+FFFF, so that = takes any emoji for any other.
+func (o *stringOrder) matches(a, b rune) bool {
+	unlisted := func(c rune) bool { return c > 0xFFFF && o.lumps || unicode.Is(unicode.Unified_Ideograph, c) }
+	return a == b || o.alike(a, b) && (o.whole == nil || !unlisted(a) && !unlisted(b))
 }
 
 // skipUnlike drops the ASCII characters at the start of a text that cannot match a step of a pattern.

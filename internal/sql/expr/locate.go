@@ -1,8 +1,12 @@
 package expr
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // order returns that of the call's strings.
@@ -69,6 +73,23 @@ func locate(a *Arguments, text, part string, position int) any {
 		}
 	}
 }
+
+// settleFindInSet follows MySQL, where a constant that is found in a SET column has its place in the type, and not in the value.
+func settleFindInSet(d *draft) sql.Type {
+	if column, ok := d.args[1].(*Column); ok && kindOf(column.T) == kindSet && !column.Merged && IsGiven(d.args[0]) {
+		d.f, d.collation = findMember, collationOf(column.T)
+		return types.Int64
+	}
+	return compared.settle(d)
+}
+
+var findMember = &Function{Name: "find_in_set member", Eval: func(a *Arguments) any {
+	i := slices.IndexFunc(a.at(1).t.(sql.SetType).Values(), func(member string) bool { return a.areAlike(member, a.Text(0)) })
+	if i < 0 || a.bits(1)>>i&1 == 0 {
+		return int64(0)
+	}
+	return int64(i + 1)
+}}
 
 func findInSet(a *Arguments) any {
 	wanted, list, position := a.Text(0), a.Text(1), 0

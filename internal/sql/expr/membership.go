@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
@@ -54,4 +55,20 @@ func Elements(env *Env, v any) ([]any, error) {
 		return array, err
 	}
 	return []any{doc.Val}, err
+}
+
+// CastElement returns the number or the text that an element is in a type, or nil if it is no scalar.
+// Stored keys are made of the result. It is the nearest value that fits, which does not depend on the sql_mode.
+func CastElement(env *Env, element any, to sql.Type) any {
+	switch element.(type) {
+	case nil, []any, map[string]any:
+		return nil
+	}
+	v, _ := StoreScalar(env, document.Scalar(element), to)
+	if v == nil {
+		return nil
+	} else if kindOf(to).isNumber() {
+		return value{v, to}.member()
+	}
+	return value{v, to}.text()
 }

@@ -5,14 +5,11 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
-	"regexp"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 var numberFunctions = []*Function{
@@ -156,9 +153,6 @@ func countBits(a *Arguments) any {
 	return int64(n)
 }
 
-var inThousands = regexp.MustCompile(`^1(\D*)234\D*567(\D)5$`)
-
-// format asks go-mysql-server only for the separators of a locale, as it gives 0 for what has over 18 digits.
 func format(a *Arguments) any {
 	if a.values[0] == nil || a.values[1] == nil {
 		return nil
@@ -167,24 +161,18 @@ func format(a *Arguments) any {
 	if k := kindOf(number.t); !k.isExact() && !k.isTemporal() && !isHexadecimal(number.t) {
 		number = value{roundFloat(a.Float(0), digits, math.RoundToEven), types.Float64}
 	}
-	text, separator, point := rescale(number.decimal(a.Env), digits, halfAway).Text('f'), ",", "."
+	text, style := rescale(number.decimal(a.Env), digits, halfAway).Text('f'), numberStyles[0]
 	if len(a.values) > 2 && a.values[2] != nil {
-		locale := wholeCharacters(a.Text(2), 64)
-		sample, _ := a.library("format", value{1234567.5, types.Float64}, value{int64(1), types.Int64}, value{locale, types.LongText}).(string)
-		separators := inThousands.FindStringSubmatch(sample)
-		if separators == nil {
-			return a.Fail(sqlerr.Unsupported.New("FORMAT does not support the locale %.20s", locale))
-		}
-		separator, point = strings.ReplaceAll(separators[1], "\u00a0", " "), separators[2]
+		style = a.Env.numberStyleOf(a.Text(2))
 	}
 	whole, fraction, _ := strings.Cut(text, ".")
-	for i := len(whole) - 3; i > strings.Count(text, "-"); i -= 3 {
-		whole = whole[:i] + separator + whole[i:]
+	for i := len(whole) - 3; i > strings.Count(text, "-"); i -= style.group {
+		whole = whole[:i] + style.separator + whole[i:]
 	}
 	if digits == 0 {
 		return whole
 	}
-	return whole + point + fraction
+	return whole + style.point + fraction
 }
 
 // Randomizer is a session whose random numbers recur when a transaction is replayed.

@@ -162,6 +162,7 @@ type stringOrder struct {
 	ascii    [utf8.RuneSelf]uint32 // the commonest weights, as the sorter looks each up in a map
 	pads     bool
 	bytewise bool // the weights are in the order of the bytes
+	lumps    bool // all characters above U+FFFF have one weight
 
 	charset sql.CharacterSetID
 	exact   *stringOrder // see in
@@ -195,6 +196,7 @@ func newStringOrder(collation sql.CollationID, sorter sql.CollationSorter) *stri
 	keys, _ := sortkey.For(t)
 	o := &stringOrder{whole: sortkey.WholeStrings(t), sorter: sorter, pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
 	o.charset, o.keys = collation.CharacterSet(), keys.WeighedBy(func(c rune) int32 { return int32(o.weigh(c)) })
+	o.lumps = sorter(0x10000) == sorter(0x10001)
 	for c := range o.ascii {
 		o.ascii[c] = uint32(sorter(rune(c)))
 	}
@@ -255,7 +257,7 @@ func cutOrPad(text string) (first rune, rest string) {
 	return first, text[size:]
 }
 
-// alike reports whether two characters match, as LIKE takes them: each by itself, so that 'ß' is not like 'ss'.
+// alike reports whether two characters match, each by itself, so that 'ß' is not like 'ss'.
 func (o *stringOrder) alike(a, b rune) bool {
 	if a == b || o.weigh(a) != o.weigh(b) {
 		return a == b

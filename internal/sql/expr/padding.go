@@ -47,8 +47,8 @@ func DeclaredPadding(t sql.Type, bounds Bounds, zerofill bool, width int) (paddi
 var widthsOfFloats = map[querypb.Type]int{sqltypes.Float32: 12, sqltypes.Float64: 22}
 
 // Assigned returns a value and its type as they are to be stored in another type. Only a TEXT or a BLOB
-// is given a column as it is shown: with the zeros of ZEROFILL, its fixed places, or the six digits of a FLOAT.
-// In any other case, a FLOAT goes to a string as a DOUBLE.
+// is given a column as it is shown: with the zeros of ZEROFILL, its fixed places, the six digits of a FLOAT, or the bytes of a BIT.
+// In any other case, a FLOAT goes to a string as a DOUBLE, and a BIT as its number.
 func (p Padding) Assigned(v any, from, to sql.Type) (any, sql.Type) {
 	switch {
 	case v == nil:
@@ -56,6 +56,8 @@ func (p Padding) Assigned(v any, from, to sql.Type) (any, sql.Type) {
 		return p.spelled(v, from)
 	case types.IsText(to) && from.Type() == sqltypes.Float32:
 		return value{v, from}.float(nil), types.Float64
+	case kindOf(from) == kindBit && types.IsText(to) && (p.Exact || !types.IsTextBlob(to)):
+		return v, types.Uint64
 	}
 	return v, from
 }

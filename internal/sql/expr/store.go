@@ -417,6 +417,9 @@ func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 	if kindOf(to) == kindDate && !env.InTable { // 23:59:59.5 is the next day
 		r.Time = r.Round(time.Second)
 	}
+	if kindOf(to) == kindDate { // unlike a CAST, which keeps 23:59:59.5 in its day
+		r.Time = r.Round(time.Second)
+	}
 	t := roundMoment(r.Time, to)
 	fits := r.ok && !r.trailing
 	switch {

@@ -57,8 +57,8 @@ var stringFunctions = []*Function{
 	{"concat", "S*", joined, 0, times(1), func(a *Arguments) any { return joinTexts(a, 0, "") }},
 	{"concat_ws", "SS*", textOf(func(d *draft, sum int) int { return sum + len(d.args)*widthIn(d.collation, d.args[0]) }), TakesNull | MayBeNull,
 		func(a *Arguments) int64 { return times(1)(a) + a.size(0)*int64(len(a.values)-3) }, concatWithSeparator},
-	{"upper ucase", "S", joined, 0, times(1.5), changeCase(encodings.Encoder.Uppercase)},
-	{"lower lcase", "S", joined, 0, times(1.5), changeCase(encodings.Encoder.Lowercase)},
+	{"upper ucase", "S", joined, 0, times(1.5), upperCase.change},
+	{"lower lcase", "S", joined, 0, times(1.5), lowerCase.change},
 	{"left", "Si", joined, lazy, nil, left},
 	{"right", "Si", joined, lazy, nil, right},
 	{"substring substr mid", "Si[i", joined, lazy, nil, substring},
@@ -76,7 +76,7 @@ var stringFunctions = []*Function{
 	{"locate", "sS[i", compared, 0, nil, func(a *Arguments) any { return locate(a, a.Text(1), a.Text(0), a.count(2, 1)) }},
 	{"instr", "Ss", compared, 0, nil, func(a *Arguments) any { return locate(a, a.Text(0), a.Text(1), 1) }},
 	{"strcmp", "SS", compared, 0, nil, func(a *Arguments) any { return int64(a.order().compare(a.Text(0), a.Text(1))) }},
-	{"find_in_set", "SS", compared, 0, nil, findInSet},
+	{"find_in_set", "SS", Result{"BIGINT", settleFindInSet}, 0, nil, findInSet},
 	{"field", "SS*", compared, TakesNull, nil, field},
 	{"elt", "iS*", joined, TakesNull | MayBeNull, nil, elt},
 	{"make_set", "iS*", textOf(func(d *draft, sum int) int { return sum + len(d.args) }), TakesNull | MayBeNull, times(1), makeSet},
@@ -162,19 +162,6 @@ func concatWithSeparator(a *Arguments) any {
 		return nil
 	}
 	return joinTexts(a, 1, a.Text(0))
-}
-
-func changeCase(change func(encodings.Encoder, string) string) func(*Arguments) any {
-	return func(a *Arguments) any {
-		if a.isBinary() {
-			return a.Text(0)
-		}
-		charset, text := a.call.collation.CharacterSet(), a.Text(0)
-		if !isHeldAsBytes(charset) && !a.Env.InTable && !fitsIn(charset, text) { // it knows the cases of its own letters only
-			charset = sql.CharacterSet_utf8mb4
-		}
-		return change(charset.Encoder(), text)
-	}
 }
 
 func trimmer(leading, trailing bool) func(*Arguments) any {

@@ -22,29 +22,57 @@ var numberKeepers = strings.Fields("cast cast_decimal cast_unsigned lower upper 
 
 func isOfJSON(e Expr) bool { return kindOf(e.Type()) == kindJSON }
 
-// IsUnchanged reports whether one of a table's expressions is known to give every row the value that the previous
-// release gave it, but for those that Respelled finds. What it leaves out may be unchanged too.
-func IsUnchanged(e Expr) bool {
+// IsUnchanged reports whether one of a table's expressions is known to give a column of a type, in every row, the value that
+// the previous release gave it, but for those that Respelled finds. What it leaves out may be unchanged too.
+func IsUnchanged(e Expr, column sql.Type) bool {
+	if isStoredOtherwise(e.Type(), column) || slices.ContainsFunc(e.Children(), func(part Expr) bool { return Contains(part, isRecased) }) ||
+		isRecased(e) && !recasesOnlyBeyondASCII(collationOf(e.Type()), collationOf(column)) {
+		return false
+	}
 	isBytes := func(e Expr) bool { return kindOf(e.Type()) == kindBytes }
 	functions, readsDocument := unchangedFunctions, Contains(e, isOfJSON)
 	if readsDocument {
 		functions = numberKeepers
 	}
 	return !Contains(e, func(e Expr) bool {
-		if kindOf(e.Type()) == kindFloat || slices.ContainsFunc(e.Children(), isBytes) {
+		if kindOf(e.Type()) == kindFloat || scaleOf(e.Type()) == maxScale || slices.ContainsFunc(e.Children(), isBytes) {
 			return true
 		}
 		switch e := e.(type) {
 		case *Column, *Literal, *placeholder, *once, *shared:
 			return false
 		case *call:
-			return !slices.Contains(functions, e.name()) && !strings.HasPrefix(e.name(), "cast_string")
+			return e.keptFromOthers || !slices.Contains(functions, e.name()) && !strings.HasPrefix(e.name(), "cast_string")
+		case *Like: // see matches
+			pattern, isLiteral := e.Pattern.(*Literal)
+			return readsDocument || !isLiteral || isBeyondASCII(pattern.Value)
 		case *choice:
 			return readsDocument || e.isNumbers
 		}
 		return readsDocument || !isOperator(e)
 	})
 }
+
+// isStoredOtherwise finds a time that may now be rounded into the next day, and a BIT that now gives its digits.
+func isStoredOtherwise(from, to sql.Type) bool {
+	return kindOf(to) == kindDate && (!kindOf(from).isTemporal() || hasFractionOfSecond(from)) || kindOf(from) == kindBit && kindOf(to).isString()
+}
+
+// isRecased reports whether e is an UPPER or a LOWER that the previous release computed without regard to its collation.
+func isRecased(e Expr) bool {
+	c, ok := e.(*call)
+	return ok && (c.name() == "upper" || c.name() == "lower") &&
+		(c.collation.CharacterSet() == sql.CharacterSet_utf8mb4 || isTurkish(c.collation) || strings.Contains(c.collation.Name(), "_520_"))
+}
+
+// recasesOnlyBeyondASCII reports whether, in each collation, no letter whose case has changed is ASCII or equals it.
+func recasesOnlyBeyondASCII(collations ...sql.CollationID) bool {
+	return !slices.ContainsFunc(collations, func(c sql.CollationID) bool {
+		return !strings.Contains(c.Name(), "_0900_") && c != sql.Collation_utf8mb4_general_ci && c != sql.Collation_utf8mb4_bin && c != sql.Collation_binary
+	})
+}
+
+func isBeyondASCII(v any) bool { return !fitsIn(sql.CharacterSet_ascii, v) }
 
 var (
 	// A collation may take other characters for digits, or pass over them.
@@ -55,6 +83,14 @@ var (
 // Respelled returns a test for the values of a generated column in place of which the previous release may have computed
 // another, or which it may have computed in place of another. It is nil if there is none. The expression must be IsUnchanged.
 func Respelled(e Expr, column sql.Type) func(value any) bool {
+	hasNumber := respelledNumbers(e, column)
+	if !isRecased(e) {
+		return hasNumber
+	}
+	return func(value any) bool { return isBeyondASCII(value) || hasNumber != nil && hasNumber(value) }
+}
+
+func respelledNumbers(e Expr, column sql.Type) func(value any) bool {
 	if !Contains(e, isOfJSON) {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -74,6 +75,21 @@ func StrictError(env *Env) error {
 		return nil
 	}
 	return err
+}
+
+// strict fails on a bad value that its operand meets, as a write would.
+type strict struct{ Expr }
+
+// Strictly is for a value that goes to a routine's variable, from a statement whose other bad values only warn.
+func Strictly(e Expr) Expr { return &strict{e} }
+
+func (s *strict) Children() []Expr                  { return []Expr{s.Expr} }
+func (s *strict) WithChildren(children []Expr) Expr { return &strict{children[0]} }
+
+func (s *strict) Eval(env *Env) (any, error) {
+	env.badValue = nil
+	v, err := s.Expr.Eval(env)
+	return v, cmp.Or(err, StrictError(env))
 }
 
 // TakeBadLogarithm reports whether StrictError would be about a logarithm, and if so forgets that.

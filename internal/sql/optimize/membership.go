@@ -16,7 +16,7 @@ func (p *termParser) memberships(c expr.Expr) (terms []*term) {
 		ordinal := index.Parts[index.ArrayPart]
 		for _, m := range expr.Memberships(c) {
 			if copyable(m.Elements) && !plan.Reads(m.Elements).Meets(p.own) && p.spellsOut(m.Array, ordinal) {
-				terms = append(terms, &term{ordinal: ordinal, points: []plan.Point{{Value: m.Elements, All: m.All}}, exact: !m.All})
+				terms = append(terms, &term{ordinal: ordinal, points: []plan.Point{{Value: m.Elements, All: m.All}}, exact: !m.All && !index.UniqueElements})
 			}
 		}
 	}

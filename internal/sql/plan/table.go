@@ -95,6 +95,7 @@ type TableColumn struct {
 	Type          sql.Type
 	Nullable      bool
 	AutoIncrement bool
+	NoDefault     bool // it needs a value, even if it is Nullable
 	Hidden        bool // * leaves it out
 	Internal      bool // it exists for an index on an expression, and has no name that SQL can use
 	Padding       expr.Padding

@@ -316,7 +316,7 @@ func (s *scope) passesOn(raised *mysql.SQLError) bool {
 }
 
 func (c *call) text(s *scope, e *sqlparser.Expr) (text string, isNull bool, _ error) {
-	v, err := c.evaluate(s, e, false)
+	v, err := c.evaluate(s, e, Use{})
 	if err != nil || v.Value == nil {
 		return "", true, err
 	}

@@ -113,7 +113,7 @@ func (c *call) runBlock(s *scope, st *sqlparser.BeginEndBlock) error {
 
 func (c *call) literal(s *scope, e *sqlparser.Expr) (expr.Literal, error) {
 	c.host.ClearWarnings()
-	v, err := c.evaluate(s, e, false)
+	v, err := c.evaluate(s, e, Use{Tested: true})
 	if err != nil {
 		return expr.Literal{}, err
 	}

@@ -16,6 +16,7 @@ type Formula interface {
 // Use says what the value of an expression is for.
 type Use struct {
 	ToStore  bool // in strict mode a bad value is then an error
+	Tested   bool // by IF or a loop, where that is so only within a strict write or such a value
 	Repeated bool // so a Formula is wanted
 }
 
@@ -23,14 +24,14 @@ type Use struct {
 const maxFormulas = 256
 
 // evaluate returns a value that the caller must take before it evaluates anything else.
-func (c *call) evaluate(s *scope, e *sqlparser.Expr, toStore bool) (_ *Variable, err error) {
+func (c *call) evaluate(s *scope, e *sqlparser.Expr, use Use) (_ *Variable, err error) {
 	formula, asked := c.formulas[e]
 	if formula != nil {
 		if v, err := formula.Evaluate(c.ctx); v != nil || err != nil {
 			return v, err
 		}
 	}
-	use := Use{toStore, formula != nil || c.repeats && !asked && len(c.formulas) < maxFormulas}
+	use.Repeated = formula != nil || c.repeats && !asked && len(c.formulas) < maxFormulas
 	c.evaluated, formula, err = c.host.Evaluate(c.ctx, e, s, use)
 	if use.Repeated && err == nil {
 		if c.formulas == nil {

@@ -226,7 +226,7 @@ func (c *call) set(s *scope, set *sqlparser.Set) (err error) {
 }
 
 func (c *call) assignUsers(s *scope, assignment *sqlparser.SetVarExpr) error {
-	v, err := c.evaluate(s, &assignment.Expr, false)
+	v, err := c.evaluate(s, &assignment.Expr, Use{})
 	if err != nil {
 		return err
 	}
@@ -235,7 +235,7 @@ func (c *call) assignUsers(s *scope, assignment *sqlparser.SetVarExpr) error {
 }
 
 func (c *call) assign(s *scope, e *sqlparser.Expr, targets ...*Variable) error {
-	v, err := c.evaluate(s, e, true)
+	v, err := c.evaluate(s, e, Use{ToStore: true})
 	if err != nil {
 		return targets[0].failed(err) // several are assigned only by their DECLARE, and are still NULL
 	}

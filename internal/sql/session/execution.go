@@ -56,6 +56,7 @@ type frame struct {
 	enclosed bool           // one of them is a trigger or a function, so nothing may commit
 	forWrite bool           // and a write has set that off
 	inView   bool           // or a view has
+	strict   bool           // it is part of a strict write, or of a value for a variable: see failsOnBadValue
 	counts   forward.Counts // of the step before, in the innermost routine
 }
 

@@ -180,10 +180,10 @@ func (h *routineHost) runFunction(ctx *sql.Context, f *calledFunction) (any, err
 // formula implements procedure.Formula.
 type formula struct {
 	*planner.Formula
-	host    *routineHost
-	madeIn  attempt
-	toStore bool
-	result  procedure.Variable
+	host   *routineHost
+	madeIn attempt
+	use    procedure.Use
+	result procedure.Variable
 }
 
 // attempt changes whenever a transaction ends or starts again, or an account changes. Until then, a plan and its privileges still hold.
@@ -204,7 +204,8 @@ func (f *formula) Evaluate(ctx *sql.Context) (_ *procedure.Variable, err error) 
 	}
 	phase := h.run.phase
 	h.run.phase = executing
-	if f.result.Value, err = f.Formula.Evaluate(ctx, f.toStore); err != nil || h.state.WarningCount() > 0 {
+	defer h.endValue(h.beginValue(f.use))
+	if f.result.Value, err = f.Formula.Evaluate(ctx, h.failsOnBadValue(f.use)); err != nil || h.state.WarningCount() > 0 {
 		h.noteOutcome(err)
 	}
 	h.run.phase = phase

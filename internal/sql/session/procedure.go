@@ -225,9 +225,10 @@ func (h *routineHost) settingsOf(routine *catalog.Routine) variable.RoutineSetti
 // enterRoutine makes a routine's database the current one, and puts in force the settings that the routine was made under.
 // The caller sees to its privileges next. A trigger or a function encloses what it runs, and has savepoints of its own, as in MySQL.
 func (h *routineHost) enterRoutine(d *storage.Database, settings variable.RoutineSettings, encloses bool) routineExit {
+	strict := h.run.strict || encloses && h.isStrictWrite() // by the caller's sql_mode
 	exit := routineExit{h.state.GetCurrentDatabase(), h.run.frame, h.access.Scope(), h.vars.EnterRoutine(settings, encloses), h.tx.savepoints, encloses}
 	makeCurrent(h.state, d.Name())
-	h.run.depth++
+	h.run.depth, h.run.strict = h.run.depth+1, strict
 	if encloses {
 		h.run.enclosed, h.run.forWrite, h.tx.savepoints = true, h.run.forWrite || h.run.statement.Is(parse.Writes), nil
 	}
@@ -370,7 +371,8 @@ func (h *routineHost) Release(bytes int64) { h.memory.Release(bytes) }
 func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, use procedure.Use) (v procedure.Variable, _ procedure.Formula, err error) {
 	var q *planner.Query
 	evaluate := func(ctx *sql.Context) (err error) {
-		v, q, err = h.queries.evaluateVariable(ctx, &planner.Input{Locals: in}, e, use.ToStore)
+		defer h.endValue(h.beginValue(use))
+		v, q, err = h.queries.evaluateVariable(ctx, &planner.Input{Locals: in}, e, h.failsOnBadValue(use))
 		return err
 	}
 	if procedure.IsArithmetic(*e, in) { // it needs no transaction
@@ -386,7 +388,7 @@ func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure
 	}
 	// All that is enclosed has one transaction, one schema and one NOW().
 	if bound := h.queries.planner.Formula(q, in); bound != nil && (h.run.enclosed || bound.IsPure()) {
-		return v, &formula{bound, h, h.tx.attempt(), use.ToStore, procedure.Variable{Type: v.Type, Padding: v.Padding}}, nil
+		return v, &formula{bound, h, h.tx.attempt(), use, procedure.Variable{Type: v.Type, Padding: v.Padding}}, nil
 	}
 	return v, nil, nil
 }

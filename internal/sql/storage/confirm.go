@@ -48,7 +48,7 @@ func (t *Table) Distrusts(ctx *sql.Context, index *plan.Index, sought func(ordin
 // mayHaveChanged reports whether the previous release may compute a generated column otherwise, apart from its respelled values.
 func (l *layout) mayHaveChanged(r *rules, ordinal int) bool {
 	return slices.ContainsFunc(r.steps[ordinal], func(i int) bool {
-		return !expr.IsUnchanged(r.generated[i]) || i != ordinal && l.respelled(r, i) != nil
+		return !expr.IsUnchanged(r.generated[i], l.schema[i].Type) || i != ordinal && l.respelled(r, i) != nil
 	})
 }
 

@@ -40,6 +40,7 @@ func (d *Database) chooseWeights(t *catalog.Table) {
 		if ix := &t.Indexes[i]; ix.ID == 0 {
 			ix.WholeStrings = active && hasPartOf(t, ix, sortkey.HasWholeStringKeys)
 			ix.Counted, ix.Twin = counts && needsTwin(t, ix), 0
+			ix.CastElements = ix.Unique && ix.ArrayPart() >= 0 && d.writesFormatsOf(version.Release040)
 		}
 	}
 }

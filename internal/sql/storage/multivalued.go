@@ -16,7 +16,8 @@ import (
 
 // multiValued is an index of which one part is a JSON array. For each different element, a row has the entry that an ordinary
 // index would have if that part were the element's document.AppendKey, as a binary string. So two elements share a key just when
-// the JSON functions take them for equal. The declared type only limits what may be stored.
+// the JSON functions take them for equal. The declared type limits what may be stored. An index with CastElements
+// also has the entry of what each element is in that type, so that "1" and 1 are duplicates. It so finds too many rows.
 //
 // An empty array has one entry, with NULL, since JSON_CONTAINS can be true of it. A row whose array is NULL has none.
 type multiValued struct {
@@ -42,6 +43,9 @@ func (k multiValued) entries(ctx *sql.Context, r sql.Row, locator []byte) (s ent
 		return s, nil
 	}
 	elements, err := expr.Elements(&expr.Env{Ctx: ctx}, r[ordinal])
+	if k.def.CastElements {
+		elements = k.withCasts(ctx, elements)
+	}
 	r, memory := r.Copy(), gathering{ctx: ctx}
 	r[ordinal] = nil
 	for i := 0; i < max(len(elements), 1) && err == nil; i++ {
@@ -56,6 +60,17 @@ func (k multiValued) entries(ctx *sql.Context, r sql.Row, locator []byte) (s ent
 	slices.SortFunc(s.many, compareEntries)
 	s.many = slices.CompactFunc(s.many, func(a, b indexEntry) bool { return bytes.Equal(a.Key, b.Key) })
 	return s, err
+}
+
+// withCasts adds what each element is in the declared type. Only a row that admit refuses has one that is nothing there.
+func (k multiValued) withCasts(ctx *sql.Context, elements []any) []any {
+	all, env := slices.Clone(elements), (&expr.Env{Ctx: ctx, InUTC: true}).Quiet()
+	for _, element := range elements {
+		if cast := expr.CastElement(env, element, k.declared); cast != nil {
+			all = append(all, cast)
+		}
+	}
+	return all
 }
 
 var (

@@ -85,7 +85,7 @@ func (l *layout) describe() {
 	for i, c := range l.def.Columns {
 		all = append(all, i)
 		l.planned.Columns = append(l.planned.Columns, plan.TableColumn{
-			Name: c.Name, Type: l.schema[i].Type, Nullable: c.Nullable, AutoIncrement: c.AutoIncrement,
+			Name: c.Name, Type: l.schema[i].Type, Nullable: c.Nullable, AutoIncrement: c.AutoIncrement, NoDefault: c.NoDefault,
 			Hidden: c.Hidden || c.ForIndex, Internal: c.ForIndex, Generated: c.Generated, Padding: paddingOf(&c, l.schema[i].Type),
 			Bounds: boundsOf(c.Extra).Bounds, HasConstantDefault: c.HasConstantDefault(),
 		})

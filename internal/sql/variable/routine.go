@@ -130,6 +130,7 @@ type dialect struct {
 	Planning unique.Handle[string] // the values of all the variables that a plan depends on
 	Parser   sqlparser.ParserOptions
 	TextType sql.Type // of a string constant
+	Strict   bool
 }
 
 // dialects are those that have been decoded since a variable of the session changed. A trigger enters its own for every row.
@@ -156,5 +157,6 @@ func (r RoutineSettings) dialect(planning string) dialect {
 		Planning: unique.Make(planning + r.SQLMode + "\x00" + r.Collation.Name()),
 		Parser:   sql.NewSqlModeFromString(r.SQLMode).ParserOptions(),
 		TextType: types.CreateLongText(r.Collation),
+		Strict:   sql.NewSqlModeFromString(r.SQLMode).Strict(),
 	}
 }

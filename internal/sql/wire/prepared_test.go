@@ -48,8 +48,8 @@ func (c *client) prepare(text string) func(args ...any) string {
 
 func TestABinaryStatementKeepsItsCollation(t *testing.T) {
 	c := newRig(t, wire.Config{}).dial("root@/d").must("create table one (n int)", "insert into one values (1)", "set names utf8mb4 collate utf8mb4_bin")
-	compare := c.prepare("update one set n = 'a' = 'A'")
+	compare := c.prepare("update one set n = 'a' = 'A' or ? = ?")
 	c.must("set names utf8mb4 collate utf8mb4_general_ci")
-	compare()
+	compare("a", "A")
 	c.expect("(0)", "select n from one")
 }

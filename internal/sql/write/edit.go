@@ -59,15 +59,18 @@ func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int
 	return e.run.tolerate(misfit)
 }
 
-// fillWithoutDefault is for a NOT NULL column that is to have its default, and declares none.
+// fillWithoutDefault is for a column that is to have its default, and has none.
 func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
 	c := e.columns[ordinal]
-	if types.IsEnum(c.Type) {
+	switch {
+	case c.Nullable:
+		values[ordinal] = nil
+	case types.IsEnum(c.Type):
 		values[ordinal] = uint16(1)
-		return nil
+	default:
+		values[ordinal] = expr.ImplicitDefault(e.run.ctx, c.Type)
 	}
-	values[ordinal] = expr.ImplicitDefault(e.run.ctx, c.Type)
-	if slices.Contains(e.defaultless, ordinal) {
+	if types.IsEnum(c.Type) || slices.Contains(e.defaultless, ordinal) {
 		return nil
 	}
 	e.defaultless = append(e.defaultless, ordinal)

@@ -146,7 +146,7 @@ func (e *edit) fillDefaults(p *pending, ordinals []int) error {
 				if err := e.assign(p.row, i, e.Defaults[i], p.number); err != nil {
 					return err
 				}
-			case !c.Nullable && !c.AutoIncrement:
+			case (!c.Nullable || c.NoDefault) && !c.AutoIncrement:
 				p.missing = append(p.missing, i)
 			}
 		}

@@ -74,7 +74,7 @@ func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
 			err = e.assign(values, set.Ordinal, set.Value, number)
 		case e.Defaults[set.Ordinal] != nil:
 			err = e.assign(values, set.Ordinal, e.Defaults[set.Ordinal], number)
-		case c.Nullable:
+		case c.Nullable && !c.NoDefault:
 			values[set.Ordinal] = nil
 		case c.AutoIncrement:
 			values[set.Ordinal] = expr.ImplicitDefault(e.run.ctx, c.Type)
