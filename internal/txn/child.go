@@ -57,5 +57,11 @@ func (t *Txn) Precious() { t.scheduler.Precious() }
 // LockTimeout returns the option of that name.
 func (t *Txn) LockTimeout() time.Duration { return t.opts.LockTimeout }
 
+// SetLockTimeout changes it for later waits.
+func (t *Txn) SetLockTimeout(timeout time.Duration) {
+	t.opts.LockTimeout = timeout
+	t.scheduler.SetLockTimeout(timeout)
+}
+
 // StoreTimeout returns the option of that name.
 func (t *Txn) StoreTimeout() time.Duration { return t.opts.StoreTimeout }

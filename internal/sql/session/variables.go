@@ -33,6 +33,12 @@ func (s *Session) settingsChanged() {
 	s.Principal().ChooseRoles(s.vars.Roles)
 	s.access.ConfineImport(s.vars.Staging.Database)
 	s.run.zone = nil
+	if s.tx == nil { // the session is being made
+		return
+	}
+	for t := range s.tx.all {
+		t.SetLockTimeout(s.vars.LockTimeout)
+	}
 }
 
 // GetAllSessionVariables implements sql.Session.

@@ -126,6 +126,9 @@ func (s *Scheduler) acquireOrDefer(ctx context.Context, r lock.Request) error {
 	return nil
 }
 
+// SetLockTimeout changes the option of that name.
+func (s *Scheduler) SetLockTimeout(timeout time.Duration) { s.opts.LockTimeout = timeout }
+
 // lockTimeout returns how long the next wait may take. As in MySQL, each lock has the whole timeout. But MySQL has no
 // admission and no restarts, so a statement must not get the timeout again for each of those.
 func (s *Scheduler) lockTimeout() time.Duration {
