@@ -410,7 +410,7 @@ All four runs are of 3ce81daf, on eight cores of a machine with a load of up to 
 
 The script judges promises 1 to 3, 12, 29, 70 and 71. A function's counters say which rows a snapshot must have, a search must equal a scan, no returned number may repeat, and a temporary table must hold its own session's commits and nothing refused.
 
-**The failure is not fixed, has no test, and was not run again.** The owner was stopped while a link was held to 500 KB a second. The three statements whose times were printed had run for 47 to 53 s.
+**The failure was [traced later](bugs/the-judge-did-not-know-a-stops-time-limit.md).** The owner was stopped while a link was held to 500 KB a second. The three statements whose times were printed had run for 47 to 53 s.
 [The manual](../docs/operations.md#upgrades-and-restarts) gives statements a minute after SIGTERM, and then 1317, so the judge probably lacks that case. Why they took so long was not traced. No rule about data was broken.
 
 In the flooded run, service took 15 s to return after the system database was moved.

@@ -225,6 +225,8 @@ func judgeError(err error, uploaders int64) (fair bool, unless string) {
 	const backlog = 32 / 2
 	sent, _ := errors.AsType[*mysql.MySQLError](err)
 	switch {
+	case record.BlamesStop(codeOf(err), err.Error()):
+		return false, record.LongStop
 	case codeOf(err) != codeOutOfResources:
 		return slices.Contains(fairCodes, codeOf(err)), ""
 	case strings.Contains(sent.Message, "waiting to upload"):

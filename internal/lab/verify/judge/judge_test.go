@@ -219,6 +219,10 @@ var stories = []struct {
 		s.write(70, 71, OK, 1)
 	}, []string{"service returns"}},
 	{"a bug reported", func(s *story) { s.op(0, 1, Refused).Code = 1815 }, []string{"documented errors"}},
+	{"a statement outlasts a stopping node's minute", interruptedAt(61, "the node is stopping"), nil},
+	{"one is interrupted within it", interruptedAt(59, "the node is stopping"), []string{"documented errors"}},
+	{"or once the node has ended", interruptedAt(70, "the node is stopping"), []string{"documented errors"}},
+	{"or for no reason", interruptedAt(61, "interrupted"), []string{"documented errors"}},
 	{"a corrupt page is reported while there is one", func(s *story) {
 		s.Faults = []Fault{{Start: seconds(1), End: seconds(9), Corrupt: true}}
 		s.op(2, 3, Refused).Code = 50007
@@ -302,5 +306,15 @@ func BenchmarkJudgeAMillion(b *testing.B) {
 	s := serial(1_000_000)
 	for b.Loop() {
 		judge.Judge(s.Record)
+	}
+}
+
+func interruptedAt(second int, message string) func(*story) {
+	return func(s *story) {
+		s.Faults = []Fault{{Start: seconds(1), End: seconds(second), Total: true, Stopping: [2]time.Duration{0, seconds(63)}}}
+		s.write(0, 1, OK, 1)
+		op := s.op(1, second, Refused)
+		op.Code, op.Error = 1317, message
+		s.write(second+1, second+2, OK, 1)
 	}
 }

@@ -14,7 +14,8 @@ var fairCodes = []uint16{0, 1205, 1213, 50001, 50002, 50003, 50004}
 
 func (j *judge) checkErrors() {
 	for _, op := range j.each {
-		if !slices.Contains(fairCodes, op.Code) && !j.metCorruption(op) && !metLimitOnMoments(op) {
+		if !slices.Contains(fairCodes, op.Code) && !j.metCorruption(op) && !metLimitOnMoments(op) &&
+			!(record.BlamesStop(op.Code, op.Error) && j.stopIsOverdue(op.End)) {
 			j.breach(knownErrors, "%s: %s", op, op.Error)
 		}
 	}
@@ -36,10 +37,21 @@ func (j *judge) metCorruption(op *record.Op) bool {
 	})
 }
 
+// stopIsOverdue reports whether a node had been stopping for the minute that docs/operations.md gives statements.
+func (j *judge) stopIsOverdue(at time.Duration) bool {
+	const delivery = 2 * time.Second
+	return slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+		return at >= f.Stopping[0]+time.Minute && at <= f.Stopping[1]+delivery
+	})
+}
+
 // explains reports whether the fault that would excuse an alarm was in force, or had been so lately that a
 // statement may have met it. The faults of a cluster that is not ours are unknown, so any may have been.
 func (j *judge) explains(alarm record.Alarm) bool {
 	const lingers = 10 * time.Second
+	if alarm.Unless == record.LongStop {
+		return j.stopIsOverdue(alarm.At)
+	}
 	return alarm.Unless != "" && (!j.OneClock || slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
 		return (alarm.Unless == f.Name || alarm.Unless == record.AnyFault) && alarm.At >= f.Start-lingers && alarm.At <= f.End+lingers
 	}))

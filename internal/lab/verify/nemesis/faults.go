@@ -116,7 +116,9 @@ func (b *blow) cutPower() {
 func (b *blow) stop() {
 	b.hit().end(func(p *localcluster.Process) {
 		late := time.AfterFunc(2*b.Load.Patience, p.Kill)
+		signalled := b.Load.Record.Now()
 		p.Stop()
+		b.Stopping = [2]time.Duration{signalled, b.Load.Record.Now()}
 		if !late.Stop() {
 			b.Load.Record.Alarm(serviceReturns, "%s had not ended %v after SIGTERM", p.Name, 2*b.Load.Patience)
 		}

@@ -8,6 +8,7 @@ package record
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -169,6 +170,8 @@ type Fault struct {
 	Weather bool `json:",omitzero"`
 	// WrongClock says that a node's clock was wrong.
 	WrongClock bool `json:",omitzero"`
+	// Stopping is from when a node got SIGTERM until it had ended.
+	Stopping [2]time.Duration `json:",omitzero"`
 }
 
 // Alarm is trouble that was seen other than by a client, such as a crash.
@@ -181,6 +184,14 @@ type Alarm struct {
 
 // AnyFault, as an Alarm's Unless, stands for every fault, and for weather.
 const AnyFault = "any"
+
+// LongStop, as an Alarm's Unless, stands for a stop that has outlasted the minute which it gives statements.
+const LongStop = "long stop"
+
+// BlamesStop reports whether an error is the one that such a statement gets.
+func BlamesStop(code uint16, message string) bool {
+	return code == 1317 && strings.Contains(message, "the node is stopping")
+}
 
 // Acknowledged reports whether the client was told that its writes are committed.
 func (op *Op) Acknowledged() bool { return op.Outcome == OK && len(op.Appends) > 0 }
