@@ -215,3 +215,28 @@ func TestTransactionOnAReplicaStopsInAnOutage(t *testing.T) {
 	}
 	eventually(t, "the lease ends", func() bool { return c.run("select v from t") == "error 50004" })
 }
+
+func TestAFunctionOnAReplicaCannotHandleTheLossOfItsDatabase(t *testing.T) {
+	for _, loss := range []string{"drop database d", "call varve.rename_database('d', 'z')", "call varve.replace_database('other', 'd')"} {
+		t.Run(loss, func(t *testing.T) {
+			r := newReplicaRig(t)
+			root := r.dial("c", "root@/")
+			r.dial("b", "root@/d").must("create database other", "create table other.t (v int)", `create function f() returns int begin
+				declare exit handler for sqlexception return 0;
+				while (select count(*) from t) + sleep(0.01) >= 0 do begin end; end while; return 1; end`)
+			c := r.reader("c")
+			r.beginOnReplica(c)
+			answer := c.start("select f()")
+			eventually(t, "it runs", func() bool {
+				if len(answer) > 0 {
+					t.Fatalf("it ended early, with %s", <-answer)
+				}
+				return root.run("select count(*) from information_schema.processlist where command = 'Query' and id <> connection_id()") != "(0)"
+			})
+			root.must(loss, "do 1")
+			if got := <-answer; !strings.HasPrefix(got, "error") {
+				t.Errorf("got %s", got)
+			}
+		})
+	}
+}

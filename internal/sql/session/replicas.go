@@ -98,6 +98,8 @@ func (tx *txnManager) onReplica() bool {
 func (tx *txnManager) open(ctx *sql.Context, name string) (*storage.Database, error) {
 	entry, err := tx.engine.catalog.Find(ctx, name)
 	switch {
+	case err != nil && tx.run.enclosed: // no function's handler may give a value in place of its own database's rows
+		return nil, tx.run.fail(err)
 	case err != nil:
 		return nil, err
 	case !tx.onReplica():
