@@ -261,3 +261,12 @@ changed shop.finished
 		t.Error(diff)
 	}
 }
+
+// That is what varve upgrade runs.
+func TestFeedCarriesAValidationAsMySQLWouldAcceptIt(t *testing.T) {
+	at, source := startFeed(t)
+	r := startReplica(t)
+	r.follow(at, "shop", true)
+	execute(t, source, "CREATE TABLE t (n INT PRIMARY KEY, g INT AS (n + 1) STORED); ALTER TABLE t WITH VALIDATION; INSERT INTO t (n) VALUES (1)")
+	r.expectEqual(source, at, "shop")
+}

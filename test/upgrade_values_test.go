@@ -159,3 +159,16 @@ func TestUpgradeCorrectsTheValuesThatThePreviousReleaseComputed(t *testing.T) {
 	upgradeWhole(t, r, node)
 	checkDeeply(t, r, dir, "d")
 }
+
+func TestUpgradeLetsATemporaryTableMoveToThePreviousRelease(t *testing.T) {
+	needPreviousRelease(t)
+	c := newCluster(t)
+	c.rig.UseBuild(names[0], *previous)
+	c.start(names[0])
+	c.start(names[1])
+	db := clustertest.Connect(t, c.members[names[1]].mysql, "")
+	db.SetMaxOpenConns(1)
+	execute(t, db, "CREATE DATABASE d; USE d; CALL varve.move('d', '"+names[1]+"')")
+	execute(t, db, "CREATE TEMPORARY TABLE t (n INT, g INT AS (n + 1) STORED); INSERT INTO t (n) VALUES (1); CALL varve.move('d', '"+names[0]+"')")
+	expectRows(t, db, "SELECT * FROM t", "1|2")
+}

@@ -132,6 +132,9 @@ func (r *runner) alterTable(ast *parse.AlterTable) (result types.OkResult) {
 	if renamed != n {
 		r.checkNewName(d, n.Name, renamed.Name) // before any long work
 	}
+	if options := only[*parse.OptionClause](ast.Clauses); len(ast.Clauses) == 1 && len(options) == 1 && options[0].Name == "validation" {
+		r.feedText = "ALTER TABLE " + quoteName(n.Name) // MySQL refuses WITH VALIDATION by itself, and it changes no row
+	}
 	storeViews := r.keepViews(d, n.Name)
 	result = r.alter(t, ast.Clauses)
 	storeViews()

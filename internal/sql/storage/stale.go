@@ -48,8 +48,9 @@ func stampFor(t *catalog.Table, finalised bool) int {
 	return version.OwnPlanner
 }
 
-// isFinalised reports whether the previous release is gone for good. It is false in a stand-in, which has no rows.
-func (d *Database) isFinalised() bool { return d.writesFormatsOf(version.Latest) }
+// isFinalised reports whether the previous release is gone for good. It is false in a stand-in, which has no rows,
+// and for a temporary table, which may follow its session to any node.
+func (d *Database) isFinalised() bool { return d.private == nil && d.writesFormatsOf(version.Latest) }
 
 func (d *Database) writesFormatsOf(v version.Cluster) bool {
 	return d.private != nil || d.m != nil && d.m.Source().Active(v)
