@@ -41,6 +41,7 @@ const (
 	Varies                 // it has RAND() or the like
 	ChangesSession         // it sets a variable or takes a named lock
 	Writes                 // or locks rows for update
+	Locks                  // it has a locking clause
 )
 
 // IsBuiltIn reports whether a call of a name, without a database, means one of the server's own functions.

@@ -32,6 +32,9 @@ type StoredFunction struct {
 // CallsFunctions reports whether the plan calls any stored function.
 func (q *Query) CallsFunctions() bool { return q.routineBytes > 0 }
 
+// CallsLocker reports whether one of those has a locking clause.
+func (q *Query) CallsLocker() bool { return q.effects&bind.Locks != 0 }
+
 // FunctionCaller is a session that runs stored functions.
 type FunctionCaller interface {
 	CallFunction(f *StoredFunction, args *expr.Arguments) (any, error)
@@ -157,6 +160,7 @@ func (f *effectFinder) visit(node any) {
 		f.addIf(node.Inner.Is(parse.Writes), bind.Writes)
 	case sqlparser.Lock:
 		f.addIf(parse.ForUpdate(node), bind.Writes)
+		f.addIf(node.Type != "", bind.Locks)
 	case sqlparser.AliasedTableExpr:
 		if table, ok := node.Expr.(sqlparser.TableName); ok && table.Name.String() != "dual" {
 			f.Effects |= bind.ReadsRows

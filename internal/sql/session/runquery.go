@@ -112,7 +112,7 @@ func (r *queryRunner) execute(q *planner.Query, env *expr.Env, yield func() erro
 
 // enter makes the database whose rows a plan uses the transaction's main one.
 func (r *queryRunner) enter(q *planner.Query, env *expr.Env) error {
-	if q.CallsWriter {
+	if q.CallsWriter || q.CallsLocker() && r.tx.sparesLocks() {
 		if err := r.tx.admitWriter(); err != nil {
 			return err
 		}
