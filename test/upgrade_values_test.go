@@ -123,7 +123,7 @@ func expectNoPretendedLock(t *testing.T, db *sql.DB) {
 	}
 }
 
-// Release 0.2.0 ignored accents in LOCATE, and gave the same answers as this build for plain arithmetic.
+// Release 0.3.0 had FIND_IN_SET count only the members of a SET's value, and gave the same answers as this build for plain arithmetic.
 func TestUpgradeCorrectsTheValuesThatThePreviousReleaseComputed(t *testing.T) {
 	needPreviousRelease(t)
 	t.Parallel()
@@ -135,17 +135,17 @@ func TestUpgradeCorrectsTheValuesThatThePreviousReleaseComputed(t *testing.T) {
 		return clustertest.Connect(t, node.MySQL, "d")
 	}
 	execute(t, clustertest.Connect(t, node.MySQL, ""), `CREATE DATABASE d; USE d;
-		CREATE TABLE kept (s VARCHAR(9), g INT AS (LOCATE('e', s)) STORED); INSERT INTO kept (s) VALUES ('ée'), ('e');
-		CREATE TABLE keyed (s VARCHAR(9), g INT AS (LOCATE('e', s)), KEY (g)); INSERT INTO keyed (s) VALUES ('ée'), ('e');
+		CREATE TABLE kept (s SET('a', 'b', 'c'), g INT AS (FIND_IN_SET('b', s)) STORED); INSERT INTO kept (s) VALUES ('b'), ('a,b');
+		CREATE TABLE keyed (s SET('a', 'b', 'c'), g INT AS (FIND_IN_SET('b', s)), KEY (g)); INSERT INTO keyed (s) VALUES ('b'), ('a,b');
 		CREATE TABLE same (n INT, g INT AS (n + 1) STORED); INSERT INTO same (n) VALUES (1)`)
-	const write = "INSERT INTO kept (s) VALUES ('xxe'); INSERT INTO keyed (s) VALUES ('xxe'); DELETE FROM keyed WHERE s = 'xxe'; ALTER TABLE same FORCE"
+	const write = "INSERT INTO kept (s) VALUES ('c'); INSERT INTO keyed (s) VALUES ('c'); DELETE FROM keyed WHERE s = 'c'; ALTER TABLE same FORCE"
 	db := serveWith(thisBuild)
 	out, err := r.Command("check", "check", "d", "--deep", "--store", "file://"+dir).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "table kept, column g") || !strings.Contains(string(out), "table keyed, index g") {
 		t.Errorf("varve check: %v: %s", err, out)
 	}
 	execute(t, db, write)
-	expectRows(t, db, "DELETE FROM keyed WHERE s = 'ée'", "Error 1235")
+	expectRows(t, db, "DELETE FROM keyed WHERE s = 'b'", "Error 1235")
 	execute(t, serveWith(*previous), write)
 
 	db = serveWith(thisBuild)
@@ -153,9 +153,9 @@ func TestUpgradeCorrectsTheValuesThatThePreviousReleaseComputed(t *testing.T) {
 	if err != nil || strings.Count(string(out), "rebuilding ") != 1 || !strings.Contains(string(out), "rebuilding d.kept") {
 		t.Errorf("varve upgrade: %v: %s", err, out)
 	}
-	expectRows(t, db, "SELECT s, g FROM kept WHERE g < 3", "e|1\née|2")
-	expectRows(t, db, "SELECT s FROM keyed FORCE INDEX (g) WHERE g = 2", "ée")
-	execute(t, db, "DELETE FROM keyed WHERE s = 'ée'")
+	expectRows(t, db, "SELECT s, g FROM kept WHERE g > 0", "a,b|2\nb|2")
+	expectRows(t, db, "SELECT s FROM keyed FORCE INDEX (g) WHERE g = 2", "a,b\nb")
+	execute(t, db, "DELETE FROM keyed WHERE s = 'b'")
 	upgradeWhole(t, r, node)
 	checkDeeply(t, r, dir, "d")
 }
