@@ -14,7 +14,7 @@ Older pages use [the names that things had then](layout.md#old-names).
 | the cluster | [placement](placement.md), [routing](routing.md), [trunks](trunks.md), [failover](failover.md), [on a bad day](rough-takeovers.md), [who may take a database](failover-decisions.md), [revocation](revocation.md), [suspension](suspension.md), [noisy neighbours](noisy-neighbours.md), [watching a node](watching-a-node.md), [statistics of statements](statement-statistics.md), [upgrades and read-only modes](upgrades.md), [computed values across releases](computed-values-across-releases.md), [copies of the store](copies-of-the-store.md), [global variables](global-variables.md), [overload](overload.md), [placement by capacity](placement-by-capacity.md), [losing a zone](losing-a-zone.md), [service without etcd](without-etcd.md), [replicas](replicas.md), [rows of the system database](rows-of-the-system-database.md), [its fallback lease](fallback-lease.md), [idle databases](idle-databases.md), [the secret, and Kubernetes](running-it.md) |
 | SQL | [the SQL layer](sql-layer.md), [a planner of our own](planner.md), [the optimiser](optimiser.md), [scalar expressions](expressions.md), [the differences that had been accepted](accepted-differences.md), [running plans](executor.md), [rows and keys](row-format.md), [trailing spaces](trailing-spaces.md), [time zones](time-zones.md), [JSON and quotients](documents-and-quotients.md), [definitions](ddl.md), [changing the schema](online-ddl.md), [long jobs](long-jobs.md), [importing](importing.md), [procedures](procedures.md), [LOCK TABLES](table-locks.md), [writes and triggers](writes.md), [LOAD DATA](load-data.md), [real clients](real-clients.md), [describing a schema](describing-a-schema.md), [spatial functions](spatial.md), [rounding in imports](rounding-in-imports.md), [asking for a number](asking-for-a-number.md), [a large `LOAD DATA`](large-load-data.md), [a parser of our own](parser.md), [search indexes](search-indexes.md), [stored functions](stored-functions.md), [temporary tables](temporary-tables.md), [the slowest statements](slow-statements.md) |
 | a connection | [the session's state](session-state.md), [owning the protocol](owning-the-protocol.md), [logins](logins.md), [definers](definers.md), [accepted settings](accepted-settings.md), [dumps](dumps.md), [who shares a named lock](named-lock-scope.md) |
-| the code | [its layout and words](layout.md), [reading the documents without it](reading-the-documents.md), [a short manual](short-manual.md), [every change in 0.2.0](release-0.2.0.md) |
+| the code | [its layout and words](layout.md), [reading the documents without it](reading-the-documents.md), [a short manual](short-manual.md), [every change in 0.2.0](release-0.2.0.md) [and 0.3.0](release-0.3.0.md) |
 | testing | [model checking](model-checking.md), [the simulation](simulation.md), [differential testing](differential-testing.md), [fuzzing the planner](fuzzing-the-planner.md), [sweeping the functions](sweep.md), [other people's tests](other-peoples-tests.md), [checking the promises from outside](outside-check.md), [attacks](attacks.md), [a hostile review of jobs and locks](review-of-jobs.md), [logins, accounts and settings](accounts.md), [MySQL as the judge](mysql-as-the-judge.md), [CI](ci.md), [eight lost commits](eight-lost-commits.md), the promises' runs [up to 0.2.0](promises-in-0.2.0.md) and [since](promise-runs.md), [MediaWiki and other programs](other-peoples-programs.md) |
 
 [`bugs/`](bugs/README.md) has a page for each bug that was fixed. `patches/` keeps code that was measured and not chosen.
