@@ -197,18 +197,44 @@ func (t *Txn) Prefetch(ctx context.Context, keys [][]byte) error {
 // Estimate guesses the size of span, leaving out the transaction's own writes.
 // A read-only transaction also leaves out commits that are not yet durable.
 func (t *Txn) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, err error) {
-	err = t.onSnapshot(ctx, func(ctx context.Context) (err error) {
-		snap := t.snap
-		if t.opts.ReadOnly && snap.Seq() > t.m.source.Visible() {
-			if snap, err = t.m.Snapshot(); err != nil {
-				return err
-			}
-			defer snap.Close()
-		}
+	err = t.onState(ctx, t.opts.ReadOnly, func(ctx context.Context, snap *db.Snapshot) (err error) {
 		keys, bytes, err = snap.Estimate(ctx, span)
 		return err
 	})
 	return keys, bytes, err
+}
+
+// CountVisible counts the keys of a small span, and estimates those of any other. It adds nothing
+// to the read set. But an answer may depend on it, since it leaves out commits that are not yet durable.
+func (t *Txn) CountVisible(ctx context.Context, span kv.Span, fewKeys, fewBytes int64) (keys int64, err error) {
+	err = t.onState(ctx, true, func(ctx context.Context, snap *db.Snapshot) error {
+		estimated, bytes, err := snap.Estimate(ctx, span)
+		keys = estimated
+		if err != nil || keys > fewKeys || bytes > fewBytes {
+			return err
+		}
+		keys = 0
+		return previewSpan(ctx, snap, span, kv.Ascending, 4*int(fewKeys), func([]byte, kv.Value) bool {
+			keys++
+			return true
+		})
+	})
+	return keys, err
+}
+
+// onState is onSnapshot, but if asked to it reads the visible state in place of a later snapshot.
+func (t *Txn) onState(ctx context.Context, onlyVisible bool, read func(context.Context, *db.Snapshot) error) error {
+	return t.onSnapshot(ctx, func(ctx context.Context) error {
+		if !onlyVisible || t.snap.Seq() <= t.m.source.Visible() {
+			return read(ctx, t.snap)
+		}
+		snap, err := t.m.Snapshot()
+		if err != nil {
+			return err
+		}
+		defer snap.Close()
+		return read(ctx, snap)
+	})
 }
 
 // BeginStatement is Refresh for a client's next statement, which has its own time to wait for leaders.

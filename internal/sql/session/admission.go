@@ -21,6 +21,7 @@ func (e *Engine) Shares() *quota.Shares { return e.shares }
 type workUnderway struct {
 	samePacket  bool // the next request came with the last
 	packetActed bool // the last request's packet may have had an effect
+	committed   bool // the last request committed, or trailed one that did
 	migration   bool // the session has changed a schema, as one that migrates or loads a dump does
 }
 

@@ -192,6 +192,8 @@ func TestAReplyWaitsAfterWhatCameBefore(t *testing.T) {
 		{[]string{"update capped set n = 1", "begin"}, "update capped set n = -4", "update capped set n = n - 0.5"},
 		{[]string{"create table big (n bigint) select -1 n", "begin"}, "update big set n = 1 << 60", "update big set n = n + 0.5"},
 		{[]string{"create table big (n decimal(30)) select 1e20 n", "begin"}, "update big set n = 0", "update big set n = n + 1e0"},
+		{[]string{"create table owes (n int, fee int unsigned) select 0 n, 5 fee", "begin"}, "update owes set n = n + 10", "update owes set n = n - fee"},
+		{[]string{"create table owes (n int, fee int unsigned) select -9 n, 5 fee", "begin"}, "update owes set n = n + 10", "update owes set n = n + fee"},
 		{[]string{"update capped set n = 127", "begin"}, "update capped set n = 0", "update capped set n = n + 1"},
 		{[]string{"set varve_pipeline_hot_rows = on", "begin", "select * from child", "set varve_durable_reads = 1"}, "update capped set n = 1", "select n from capped"},
 		{[]string{"set varve_pipeline_hot_rows = on", "begin", "select * from child", "set varve_pipeline_hot_rows = off"}, "update capped set n = 1", "select max(n) from capped"},
@@ -419,4 +421,35 @@ func TestReadCommittedMissesNoCommitThatOverlappedAReply(t *testing.T) {
 			l.Errorf("got %s, and then %s", was, is)
 		}
 	})
+}
+
+func TestARelevanceCountsNoRowThatIsNotDurable(t *testing.T) {
+	for _, begin := range []string{"begin", "start transaction read only"} {
+		runWithSlowLog(t, begin, func(l *slowLog) {
+			writer := l.connect("use d", "create table doc (s text, fulltext (s))", "insert into doc values ('apple'), ('pear')")
+			reader := l.connect("use d", begin)
+			committed := l.start(writer, "insert into doc select 'plum' from t a, t b, t c")
+			time.Sleep(trip / 10)
+			reply := replyTo(reader, "select count(*) from doc where match (s) against ('apple') > 0.5")
+			synctest.Wait()
+			if reply != "[[0]]" && len(committed) == 0 {
+				l.Errorf("got %s before the insert was durable", reply)
+			}
+			<-committed
+		})
+	}
+}
+
+func TestACallEndsWithItsDatabase(t *testing.T) {
+	for first, want := range map[string]string{"delete from capped": "error 50002", "do 1": "error 50001"} {
+		runWithSlowLog(t, first, func(l *slowLog) {
+			admin := l.connect("create procedure d.p() begin declare continue handler for sqlexception do 1; " + first + "; do sleep(20); delete from capped; end")
+			reply := l.start(l.connect(), "call d.p()")
+			time.Sleep(time.Second)
+			l.must(admin, "drop database d", "create database d", "create table d.capped select 1 n")
+			if got, left := <-reply, replyTo(admin, "select n from d.capped"); got != want && got != "error 1305" || left != "[[1]]" {
+				l.Errorf("got %s, and the new database has %s", got, left)
+			}
+		})
+	}
 }

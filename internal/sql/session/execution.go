@@ -58,6 +58,8 @@ type frame struct {
 	inView   bool           // or a view has
 	strict   bool           // it is part of a strict write, or of a value for a variable: see failsOnBadValue
 	counts   forward.Counts // of the step before, in the innermost routine
+
+	routineIn *storage.Database // where that was found, or nil
 }
 
 // phase is how far a statement has got.

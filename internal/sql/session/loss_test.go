@@ -108,3 +108,27 @@ func TestWithAutocommitOffALossLastsThoughTheFirstWriteHadFailed(t *testing.T) {
 		t.Errorf("there are %v", rows)
 	}
 }
+
+func TestNothingThatTrailsACommitSaysThatItIsSafeToRetry(t *testing.T) {
+	for _, c := range []struct {
+		query, want string
+		samePacket  bool
+	}{
+		{"set autocommit = 1", "ok 0", false},
+		{"select last_insert_id()", "error 50002", false},
+		{"select * from t", "error 50002", true},
+		{"select * from t", "error 50001", false},
+	} {
+		s, names, store := forwardedSession(t)
+		runnerOn(t, s)("create database d", "use d", "create table t (id int)", "set autocommit = 0", "insert into t values (1)", "commit")
+		s.CutLink()
+		store.cut.Store(true)
+		names.CatchUp(t.Context())
+		if c.samePacket {
+			s.ContinuePacket()
+		}
+		if got := replyTo(s, c.query); got != c.want {
+			t.Errorf("%s gives %s", c.query, got)
+		}
+	}
+}

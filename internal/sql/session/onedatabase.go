@@ -27,13 +27,41 @@ func (tx *txnManager) useRowsOf(d *storage.Database) error {
 	case first != nil && !system.SameName(first.Name(), d.Name()):
 		return tx.refuseSecond(first, sqlerr.TwoDatabases.New(
 			"A transaction or a statement cannot span databases, and this one would use both '%s' and '%s'", first.Name(), d.Name()))
-	case tx.main != nil && first != d: // a database stays open for a moment after it has lost its name
-		return fmt.Errorf("%w: database '%s' has been replaced", base.ErrNotCommitted, d.Name())
+	case tx.main != nil && first != d, replaces(d, first), replaces(d, tx.run.routineIn):
+		return tx.run.fail(lostName(d))
 	case d.Elsewhere() != nil:
 		return tx.needs(d.Elsewhere())
 	}
 	tx.run.rowsOf = d
 	return nil
+}
+
+// replaces reports whether d has taken the name of an earlier database, which may be nil.
+func replaces(d, earlier *storage.Database) bool {
+	return earlier != nil && earlier != d && system.SameName(earlier.Name(), d.Name()) && idOf(earlier) != idOf(d)
+}
+
+// checkRoutinesDatabase ends a routine whose database no longer has its name. Its statements would find another, or none.
+func (tx *txnManager) checkRoutinesDatabase() error {
+	d := tx.run.routineIn
+	if d == nil {
+		return nil
+	} else if entry, named := tx.engine.system.Last().Lookup(d.Name()); !named || entry.ID != idOf(d) {
+		return tx.run.fail(lostName(d))
+	}
+	return nil
+}
+
+// idOf takes a stand-in too.
+func idOf(d *storage.Database) base.DatabaseID {
+	if elsewhere := d.Elsewhere(); elsewhere != nil {
+		return elsewhere.DB
+	}
+	return d.ID()
+}
+
+func lostName(d *storage.Database) error {
+	return fmt.Errorf("%w: database '%s' has been replaced, renamed or dropped", base.ErrNotCommitted, d.Name())
 }
 
 // keepsFrom reports whether the running statement must stay on this node, and cannot follow a database that is elsewhere.

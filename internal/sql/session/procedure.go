@@ -228,7 +228,7 @@ func (h *routineHost) enterRoutine(d *storage.Database, settings variable.Routin
 	strict := h.run.strict || encloses && h.isStrictWrite() // by the caller's sql_mode
 	exit := routineExit{h.state.GetCurrentDatabase(), h.run.frame, h.access.Scope(), h.vars.EnterRoutine(settings, encloses), h.tx.savepoints, encloses}
 	makeCurrent(h.state, d.Name())
-	h.run.depth, h.run.strict = h.run.depth+1, strict
+	h.run.depth, h.run.strict, h.run.routineIn = h.run.depth+1, strict, d
 	if encloses {
 		h.run.enclosed, h.run.forWrite, h.tx.savepoints = true, h.run.forWrite || h.run.statement.Is(parse.Writes), nil
 	}
@@ -250,6 +250,8 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 	return h.nestedUntimed(ctx, func(ctx *sql.Context) error {
 		if err := sessionOf(ctx).syncAccount(ctx); err != nil {
 			return h.run.fail(err)
+		} else if err := h.tx.checkRoutinesDatabase(); err != nil {
+			return err
 		}
 		if !h.run.enclosed {
 			ctx = ctx.WithContext(ctx.Context)

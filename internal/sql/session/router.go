@@ -177,7 +177,7 @@ func (r *router) runsLocally(req *request) bool {
 	case *sqlparser.Use:
 		return !bound
 	}
-	if showsClientsNode(req.Statement) {
+	if showsClientsNode(req.Statement) || setsOnlyConstants(req.Statement) {
 		return !bound
 	}
 	return (!bound || r.remote.missedStatement) && req.Statement.KeepsWarnings() // only this node knows of a statement that did not parse

@@ -265,11 +265,16 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	} else {
 		s.ClearWarnings()
 	}
+	trails, before := !s.process.Forwarded && s.TrailsCommit(req.Statement), s.tx.lastCommit
 	req.spared = s.continuesWork(req) || req.spared
 	sent, stream := req.Statement, s.tracker.asWait(stream)
 	result, err := s.runGuarded(ctx, req, stream)
 	if err == errMustWrite && !s.process.Forwarded {
 		result, err = s.runAsWrite(ctx, req, sent, stream)
+	}
+	s.underway.committed = trails || s.tx.lastCommit != before
+	if trails {
+		err = behindCommit(err)
 	}
 	if err != nil && !goesOn(err) {
 		s.noteError(err)
@@ -395,7 +400,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		return nil, err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name and its account.
-	if _, ends := req.Statement.AST.(*parse.End); !ends {
+	if _, ends := req.Statement.AST.(*parse.End); !ends && !setsOnlyConstants(req.Statement) {
 		if err := s.syncAccount(ctx); err != nil {
 			return nil, err
 		}

@@ -74,17 +74,7 @@ func (c corpus) Weights(env *expr.Env, q *fulltext.Query) ([]float64, error) {
 // countDocuments counts the committed rows of a small table, and estimates those of any other.
 func (c corpus) countDocuments(ctx *sql.Context, tx *txn.Txn) (int64, error) {
 	const fewRows, fewBytes = 1024, 1 << 20
-	rows := c.table.primary.span()
-	estimated, size, err := tx.Estimate(ctx, rows)
-	if err != nil || estimated > fewRows || size > fewBytes {
-		return estimated, err
-	}
-	var counted int64
-	err = tx.Preview(ctx, []kv.Span{rows}, kv.Ascending, 4*fewRows, func(int, []byte, kv.Value) bool {
-		counted++
-		return true
-	})
-	return counted, err
+	return tx.CountVisible(ctx, c.table.primary.span(), fewRows, fewBytes)
 }
 
 // posting is a row that has a term, or that matches a query.

@@ -40,6 +40,7 @@ type client struct {
 	sentAhead     bool                            // it has pipelined commands in its present transaction
 	toldOfLoss    bool                            // its last reply ended its transaction, and needs no ROLLBACK
 	turnedAway    bool                            // a statement was refused because the node is stopping
+	trailed       int                             // how many have been run all the same
 
 	reply      reply
 	statements statements

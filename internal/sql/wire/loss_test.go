@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"testing"
@@ -106,4 +107,23 @@ func TestWithAutocommitOffTheFirstStatementCanLoseTheTransaction(t *testing.T) {
 		c.expect("error 50004", "commit")
 		root.expect("(30)", "select sum(v) from t")
 	}
+}
+
+func TestAStoppingNodeRunsWhatTrailsACommit(t *testing.T) {
+	r, holder := withTable(t, wire.Config{})
+	c, packet := r.dial("root@/d").must("set autocommit = 0", "insert into t values (3, 30)", "commit"), r.dialRawWith(multiResults)
+	holder.must("begin", "select * from t where id = 1 for update")
+	const both = "update t set v = 1 where id = 1; select v from t where id = 1"
+	packet.Write(queryPackets(both))
+	eventually(t, "the packet has begun", func() bool {
+		_, waiting := r.lockWaits()
+		return waiting > 0
+	})
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	r.server.Drain(stopped)
+	holder.expect("error 50003", "commit")
+	packet.expectReplies("ok [1]", both)
+	c.must("set autocommit = 1", "show warnings")
+	c.expect("error 50003", "delete from t")
 }

@@ -29,9 +29,9 @@ type reply struct {
 // execute runs a statement and answers it. An error ends the reply, even in the middle of a result set.
 func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) error {
 	c.answering.Store(true)
-	if c.server.stopping.Load() || c.endsDumpAt(st) {
+	if err := c.refusalOf(st); err != nil {
 		c.turnedAway = true
-		return errStopping
+		return err
 	}
 	s, r := c.session.Load(), &c.reply
 	r.form, r.inSet, r.ofCall = as, false, s.IsCall(st) && s.TakesSeveralResults()
@@ -53,6 +53,24 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) er
 		return sqlerr.Translate(err)
 	}
 	return c.sendResult(result, s.ReportedWarnings())
+}
+
+// refusalOf returns why a stopping node will not run a statement, or nil. What trails a commit is run, or else
+// the application would take the refusal for its commit's. A client that sends nothing else is still turned away in the end.
+func (c *client) refusalOf(st *parse.Statement) error {
+	const mostTrailing = 100
+	switch {
+	case c.endsDumpAt(st):
+		return errStopping
+	case !c.server.stopping.Load():
+		return nil
+	case c.turnedAway || !c.session.Load().TrailsCommit(st):
+		return errStopping
+	case c.trailed == mostTrailing:
+		return errShuttingDown
+	}
+	c.trailed++
+	return nil
 }
 
 func (c *client) streamBatch(batch *session.Result) error {

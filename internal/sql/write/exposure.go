@@ -48,7 +48,7 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 			return exposure{}
 		}
 		assigned |= txn.Part(set.Ordinal)
-		if amount, ok := expr.Increment(value, t.Row+expr.ColumnID(set.Ordinal)); ok {
+		if amount, ok := expr.Increment(value, t.Row+expr.ColumnID(set.Ordinal)); ok && !failsBelowZero(value.Type(), schema.Columns[set.Ordinal].Type) {
 			x.commuting |= commutingPart(n, set.Ordinal, value.Type())
 			value, x.counters = amount, append(x.counters, set.Ordinal)
 		}
@@ -69,6 +69,11 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 		}
 	}
 	return x
+}
+
+// failsBelowZero reports whether a sum has a bound that its column lacks, so that its success depends on the value that it began with.
+func failsBelowZero(sum, column sql.Type) bool {
+	return types.IsUnsigned(sum) && !types.IsUnsigned(column)
 }
 
 func returned(n *plan.Write) (columns plan.ColumnSet) {

@@ -1,0 +1,11 @@
+# A statement behind a commit said "not committed"
+
+An independent tester saw Django pay twice. Its `atomic()` ends with `COMMIT` and `SET autocommit = 1`. A stopping node, or the loss of the owner, failed the `SET` with a code that says to retry, and the application took that for the transaction's.
+Node's driver did the same with a packet of an `INSERT` and a `SELECT`.
+
+A statement now **trails** a commit if it follows one in the same packet, or outside a transaction and without using rows. A stopping node runs up to 100 such, and then answers 1053. If a fault fails one, it gets 50002.
+A `SET` of constants runs on the client's node and needs no accounts, so no fault can leave autocommit off behind Django's back.
+
+To change the error of every statement that uses no rows was rejected: before a transaction, "safe to retry" is true and useful.
+
+It saves such a `SET` its trip to the owner. Tests: `sql/session` TestNothingThatTrailsACommitSaysThatItIsSafeToRetry, and `sql/wire` TestAStoppingNodeRunsWhatTrailsACommit.
