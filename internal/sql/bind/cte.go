@@ -149,6 +149,9 @@ func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
 		if computed && types.IsInteger(own.T) && own.T != types.Uint64 {
 			c.bound.Types[i] = types.Int64
 		}
+		for _, seed := range seeds {
+			c.bound.Types[i] = expr.WithRoom(c.bound.Types[i], seed.columns[i].Of)
+		}
 		c.bound.Seed.Values[i] = b.build.Cast(own.Column, c.bound.Types[i], own.name)
 		own.Column = b.newColumn(own.name, c.bound.Types[i], true)
 		truths[i], own.truth = own.truth, false // until it is known what later rounds give it

@@ -32,6 +32,9 @@ func Field(ctx *sql.Context, result plan.Result) *querypb.Field {
 	}
 	if result.Table == nil {
 		markComputed(field, result.Value)
+		if field.Type == sqltypes.TypeJSON && result.Value.Computed && !result.Value.Materialized { // only a column's document is described as bytes
+			field.Charset = uint32(collationSent(ctx, sql.Collation_utf8mb4_bin))
+		}
 	}
 	if padding := result.Value.Padding; padding.Fixed && sqltypes.IsFloat(field.Type) {
 		field.Decimals = uint32(padding.Places)

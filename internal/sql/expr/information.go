@@ -70,9 +70,14 @@ func (b *Builder) AccountName(user, host string) (Expr, error) {
 
 func notingInsertID(f *Function) *Function {
 	eval := f.Eval
+	f.Traits |= TakesNull | MayBeNull
 	f.Eval = func(a *Arguments) any {
 		a.Env.SetInsertID = true
-		return eval(a)
+		if a.values[0] != nil {
+			return eval(a)
+		}
+		a.Env.Ctx.GetLastQueryInfo().LastInsertId.Store(0)
+		return nil
 	}
 	return f
 }

@@ -190,6 +190,8 @@ func (h *Placeholder) read(ctx *sql.Context, x value) (_ value, did outcome) {
 func (c Context) typeOfNull() sql.Type {
 	if c.T == nil || c.Role == InComparison || !kindOf(c.T).isNumber() && !kindOf(c.T).isTemporal() {
 		return types.Null
+	} else if c.Role == InBranch && kindOf(c.T) == kindDecimal {
+		return decimalType(maxPrecision, 0, false)
 	}
 	return c.valueType()
 }
@@ -322,4 +324,17 @@ func (c Context) withAllPlaces(x value) sql.Type {
 		return ContextOf(x.t, c.Role).T
 	}
 	return x.t
+}
+
+// WithRoom returns the type of a column that later values must fit. If the column is made from a placeholder's string,
+// that is one of any length, since the width of such a string's own type only tells plans apart.
+func WithRoom(t sql.Type, madeFrom Expr) sql.Type {
+	isSent := func(e Expr) bool {
+		p, ok := e.(*Param)
+		return ok && p.Placeholder != nil
+	}
+	if k := kindOf(t); (k == kindText || k == kindBytes) && madeFrom != nil && Contains(madeFrom, isSent) && widthOf(madeFrom) >= shortParam {
+		return stringType(collationOf(t), unbounded)
+	}
+	return t
 }

@@ -50,7 +50,7 @@ func Encode(env *Env, v any, t sql.Type) (sqltypes.Value, error) {
 	}
 	text, err := Text(env, v, t)
 	raw := asBytes(text)
-	if k == kindJSON { // it is described as bytes, but converted as text. A utf8mb3 client can read it whole.
+	if k == kindJSON { // even if it is described as bytes, it is converted as text. A utf8mb3 client can read it whole.
 		if charset := env.Ctx.GetCharacterSetResults(); charset != sql.CharacterSet_Unspecified && !isHeldAsBytes(charset) {
 			raw = asBytes(EncodeIn(charset, text))
 		}

@@ -185,7 +185,7 @@ func (a *AssignVariable) Eval(env *Env) (any, error) {
 		v = value{v, a.Value.Type()}.convert(env, t)
 	}
 	if d, ok := v.(*apd.Decimal); ok { // it keeps the places that a quotient hides
-		t = decimalType(maxPrecision, max(scaleOf(t), int(-d.Exponent)), false)
+		t = decimalType(maxPrecision, ownPlaces(d, t), false)
 	}
 	return v, env.Ctx.SetUserVariable(env.Ctx, a.Name, v, t)
 }

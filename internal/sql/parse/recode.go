@@ -9,7 +9,7 @@ import (
 )
 
 // Recode converts the first statement of text to UTF-8, from a character set of single bytes that extends ASCII. It leaves
-// alone a string that names its own character set, as _binary'...' does, and a password, whose bytes a client hashes as they are.
+// alone a string that names its own character set, as _binary'...' and N'...' do, and a password, whose bytes a client hashes as they are.
 // It returns how many bytes of text it has taken. Those may include further statements if the first is a definition,
 // whose end only the parser can find.
 func Recode(text string, options sqlparser.ParserOptions, decode func(string) string) (recoded string, taken int) {
@@ -41,7 +41,7 @@ func recode(text string, options sqlparser.ParserOptions, decode, ofBytes func(s
 		if t.Kind != String {
 			onUser = !t.Is(";") && (onUser || last.Is("create", "alter") && t.Is("user"))
 			verbatim = IsIntroducer(t) || onUser && t.Is("by")
-		} else if verbatim {
+		} else if verbatim || last.Is("n") && last.End() == t.Start {
 			out.WriteString(decode(text[done:t.Start]))
 			out.WriteString(ofBytes(t.Text))
 			done = t.End()

@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
 
@@ -15,7 +16,16 @@ func (c *client) decodeUser(name string) string {
 	return name
 }
 
-// encodeName returns a name, of a column or a file, in the character set of the client's results.
+// sendError sends the message in the character set of the client's results, once it has logged in.
+func (c *client) sendError(err error) {
+	e := *sqlerr.Translate(err)
+	if c.session.Load() != nil {
+		e.Message = c.encodeName(e.Message)
+	}
+	c.sendErrorPacket(&e)
+}
+
+// encodeName returns a message, or the name of a column or a file, in the character set of the client's results.
 func (c *client) encodeName(name string) string {
 	if variable.IsASCII(name) {
 		return name

@@ -55,6 +55,7 @@ func TestALoginInACharacterSetThatIsLackingIsRefused(t *testing.T) {
 		if (reply[0] == vitess.OKPacket) != accepted {
 			t.Errorf("a change of user with collation %d: %q", collation, reply)
 		} else if accepted {
+			c.command("\x03set character_set_results = utf8mb4")
 			reply = c.command("\x03signal sqlstate '45000' set message_text = 'caf\xe9'")
 			if bytes.Contains(reply, []byte("café")) != (collation == latin1) {
 				t.Errorf("after a change of user with collation %d: %q", collation, reply)
@@ -178,4 +179,29 @@ func TestALoginAsBinaryGetsEachColumnsOwnBytes(t *testing.T) {
 	c := r.dial("root@/d?collation=binary").must("insert into people values ('Ren\xe9')")
 	c.expect("(binary binary binary binary)", "select @@character_set_client, @@character_set_connection, @@character_set_results, @@collation_connection")
 	c.expect("(Ren\xe9) (Zo\xeb)", "select name from people order by name")
+}
+
+func TestALatin1ClientsErrorsAreLatin1AndItsNationalStringsUTF8(t *testing.T) {
+	const latin1 = 8
+	c, _ := newRig(t, wire.Config{}).loginAs(latin1)
+	c.command("\x03set @national = N'déjà'")
+	if reply := c.command("\x03signal sqlstate '45000' set message_text = @national"); !bytes.HasSuffix(reply, []byte("d\xe9j\xe0")) {
+		t.Errorf("got %q", reply)
+	}
+}
+
+// Ruby's driver takes the encoding of a string from its description.
+func TestOnlyAColumnsDocumentIsDescribedAsBytes(t *testing.T) {
+	const ofBytes = 63
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create table e (j json)")
+	result, err := r.dialProtocol().Execute("select j, j->'$.a', (select json_arrayagg(j) from e) from e")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, field := range result.Fields {
+		if (field.Charset == ofBytes) != (i == 0) {
+			t.Errorf("%s has the character set %d", field.Name, field.Charset)
+		}
+	}
 }

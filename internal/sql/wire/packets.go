@@ -210,8 +210,7 @@ func (p *packets) putHeader(packet []byte) {
 
 func (p *packets) send(body ...byte) { p.endPacket(append(p.beginPacket(), body...)) }
 
-func (p *packets) sendError(err error) {
-	e := sqlerr.Translate(err)
+func (p *packets) sendErrorPacket(e *mysql.SQLError) {
 	out := binary.LittleEndian.AppendUint16(append(p.beginPacket(), mysql.ErrPacket), uint16(e.Num))
 	p.endPacket(append(append(append(out, '#'), e.State...), e.Message...))
 }
