@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,7 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 // record returns the batch to append, and what each of its writes has kept.
 func (t *Txn) record() (kv.Batch, []Parts, error) {
 	batch, kept := t.writes.batch()
-	err := t.writes.notes.addTo(&batch)
+	err := cmp.Or(t.writes.notes.addTo(&batch), t.writes.notes.checkCover(batch, t.writes.needNotes))
 	return batch, kept, err
 }
 

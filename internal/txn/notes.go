@@ -19,7 +19,7 @@ import (
 // Invariant: the last note of a key has the value that the transaction writes there. Validation covers
 // the read that gave the first its Before. So both are the values at the commit's place in the log.
 type Note struct {
-	// Subject is the caller's. Equal ones are stored once.
+	// Subject is the caller's. Equal ones are stored once. A note with none is not stored, and only accounts for its Key: see RequireNotes.
 	Subject []byte
 	// Key is where After was written. It is not stored, and is nil if After is not exactly what was written.
 	Key           []byte
@@ -55,6 +55,39 @@ func (list *notes) rebase(key []byte, before, after kv.Value) {
 // Noted reports whether the transaction has any note.
 func (t *Txn) Noted() bool { return t.writes.notes != nil }
 
+// RequireNotes has the commit fail unless each write in a span, and its start if it is cleared, is the Key of some note.
+func (t *Txn) RequireNotes(span kv.Span) {
+	if !slices.ContainsFunc(t.writes.needNotes, span.Overlaps) {
+		t.writes.needNotes = append(slices.Clip(t.writes.needNotes), span)
+	}
+}
+
+var errUnnoted = errors.New("txn: a row has changed without a note, so the feed would lack it")
+
+// checkCover enforces RequireNotes.
+func (list *notes) checkCover(batch kv.Batch, required []kv.Span) error {
+	if len(required) == 0 {
+		return nil
+	}
+	noted := make([]bool, len(batch.Writes))
+	cleared := slices.DeleteFunc(slices.Clone(required), func(s kv.Span) bool { return !slices.ContainsFunc(batch.Clears, s.Overlaps) })
+	for n := list; n != nil; n = n.earlier {
+		if i, found := kv.Search(batch.Writes, n.Key); found {
+			noted[i] = true
+		}
+		cleared = slices.DeleteFunc(cleared, func(s kv.Span) bool { return bytes.Equal(s.Start, n.Key) })
+	}
+	for i, w := range batch.Writes {
+		if !noted[i] && slices.ContainsFunc(required, func(s kv.Span) bool { return s.Contains(w.Key) }) {
+			return errUnnoted
+		}
+	}
+	if len(cleared) > 0 {
+		return errUnnoted
+	}
+	return nil
+}
+
 var errStaleNote = fmt.Errorf("%w: a write has changed since it was noted", ErrConflict)
 
 // addTo makes the notes a batch's log data:
@@ -73,6 +106,9 @@ func (list *notes) addTo(batch *kv.Batch) error {
 	}
 	all, noted, size := make([]placed, 0, 16), make([]bool, len(batch.Writes)), 0
 	for n := list; n != nil; n = n.earlier {
+		if n.Subject == nil {
+			continue
+		}
 		p := placed{Note: &n.Note}
 		if i, found := kv.Search(batch.Writes, n.Key); found && !noted[i] && batch.Writes[i].Value.Exists() {
 			noted[i], p.write = true, i+1

@@ -92,6 +92,26 @@ func TestAWriteThatDiffersFromItsNoteDoesNotCommit(t *testing.T) {
 	})
 }
 
+func TestAChangeThatLacksItsNoteDoesNotCommit(t *testing.T) {
+	inWorld(t, func(w *world) {
+		rows := kv.Prefix([]byte("r"))
+		for _, unnoted := range []func(*Txn) error{
+			func(tx *Txn) error { return tx.Put(w.Context(), []byte("r2"), value("2")) },
+			func(tx *Txn) error { return tx.Delete(w.Context(), []byte("r2")) },
+			func(tx *Txn) error { return tx.Clear(w.Context(), rows) },
+		} {
+			tx := w.Begin(Options{})
+			tx.RequireNotes(rows)
+			w.change(tx, "r1", value("1"))
+			w.must(unnoted(tx))
+			if _, err := tx.Commit(w.Context()); !errors.Is(err, errUnnoted) {
+				w.Errorf("the commit gave %v", err)
+			}
+			tx.Abort()
+		}
+	})
+}
+
 func TestAWriterThatMadeNoNotesConflictsOnceTheyAreExpected(t *testing.T) {
 	inWorld(t, func(w *world) {
 		tx := w.Begin(Options{})

@@ -30,13 +30,14 @@ type write struct {
 type writeSet struct {
 	// The writes are in log until there is a tree. The log is only appended to, so a savepoint is a prefix of it.
 	// A tree's entries are kept small, so the log then has the keys that have kept some parts, once each, with no values.
-	log    []write
-	tree   *btree.BTreeG[kv.Write]
-	clears []kv.Span
-	notes  *notes         // nil if there are none
-	bytes  int            // at least the batch's encoded size
-	frozen bool           // tree is shared, and must be copied before it changes
-	near   btree.PathHint // the key last used, which the next is often beside
+	log       []write
+	tree      *btree.BTreeG[kv.Write]
+	clears    []kv.Span
+	notes     *notes         // nil if there are none
+	needNotes []kv.Span      // see RequireNotes
+	bytes     int            // at least the batch's encoded size
+	frozen    bool           // tree is shared, and must be copied before it changes
+	near      btree.PathHint // the key last used, which the next is often beside
 
 	// These only grow, and tell how far the set has moved from a copy that was frozen earlier.
 	changes       int

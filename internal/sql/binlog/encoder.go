@@ -38,6 +38,7 @@ type Encoder struct {
 	out        []byte
 	start      int // in out, of the last event that was begun
 	time       base.Timestamp
+	timeZone   string // that the commit has set
 	origin     subject.Origin
 	ofOrigin   []byte            // its subject
 	tables     map[string]*table // by subject
@@ -46,7 +47,7 @@ type Encoder struct {
 
 // Add appends the events of a commit. One that has no notes is an empty transaction, so that GTIDs have no gaps.
 func (e *Encoder) Add(ctx context.Context, commit base.Commit, notes []txn.Note) (err error) {
-	e.time = commit.Time
+	e.time, e.timeZone = commit.Time, ""
 	if len(notes) > 0 {
 		if !bytes.Equal(notes[0].Subject, e.ofOrigin) {
 			if e.origin, err = subject.DecodeOrigin(notes[0].Subject); err != nil {
@@ -177,18 +178,22 @@ func (e *Encoder) addDefinition(n txn.Note, suffix string) error {
 	for name := range strings.SplitSeq(d.SQLMode, ",") {
 		mode |= sqlModeBits[name]
 	}
-	if strings.EqualFold(d.TimeZone, "SYSTEM") || strings.EqualFold(d.TimeZone, "UTC") { // a replica has its own system, and may know no names
-		d.TimeZone = "+00:00"
-	}
 	settings := append(le.AppendUint64(append(le.AppendUint32([]byte{optionsSetting}, options), sqlModeSetting), mode), collationsSetting)
 	for _, collation := range []sql.CollationID{catalog.DefaultCollation, d.Collation, catalog.DefaultCollation} {
 		settings = le.AppendUint16(settings, uint16(collation))
 	}
-	settings = appendShort(append(settings, timeZoneSetting), d.TimeZone)
+	settings = appendTimeZone(settings, d.TimeZone)
 	settings = appendLittle(append(settings, microsecondsSetting), uint64(d.Began%1e6), 3)
 	settings = le.AppendUint16(append(settings, explicitDefaultsSetting, 1, utf8mb4Setting), uint16(catalog.DefaultCollation))
 	e.addQuery(d.Began, settings, e.origin.Database, d.Text+suffix)
 	return nil
+}
+
+func appendTimeZone(settings []byte, name string) []byte {
+	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") { // a replica has its own system, and may know no names
+		name = "+00:00"
+	}
+	return appendShort(append(settings, timeZoneSetting), name)
 }
 
 func rowsEventOf(n txn.Note) byte {
@@ -214,31 +219,54 @@ func (e *Encoder) addRows(ctx context.Context, notes []txn.Note) ([]txn.Note, er
 	if err != nil {
 		return nil, err
 	}
+	if t.TimeZone != "" && t.TimeZone != e.timeZone { // only a query can carry it, and this one does no harm in a transaction
+		e.timeZone = t.TimeZone
+		e.addQuery(e.time, appendTimeZone(nil, t.TimeZone), e.origin.Database, "SAVEPOINT `time_zone`")
+	}
 	e.end(t.appendMap(e.begin(tableMapEvent, e.time), e.origin.Database))
 	out := append(appendLittle(e.begin(kind, e.time), t.id, 6), rowsFlags, 0, 2, 0)
 	out = append(appendPacked(out, len(t.columns)), t.everyColumn...)
 	if kind == updateRowsEvent {
 		out = append(out, t.everyColumn...)
 	}
+	var updated map[string]bool // the new rows so far, which a replica would not find as old ones of the same event
+	if kind == updateRowsEvent && t.Search != subject.InOrder {
+		updated = map[string]bool{}
+	}
 	for ; len(notes) > 0 && len(out)-e.start < rowsEventBytes && rowsEventOf(notes[0]) == kind && bytes.Equal(notes[0].Subject, first.Subject); notes = notes[1:] {
-		var large int64
-		for _, image := range []kv.Value{notes[0].Before, notes[0].After} {
-			for _, ref := range image.Blobs() {
-				large += ref.Bytes
-			}
-			if image.HasBlobs() {
-				err = e.Afford(ctx, large)
-			}
-			if image.Exists() && err == nil {
-				out, err = t.appendImage(ctx, out, image, e.Blobs)
-			}
-			if err != nil {
-				return nil, err
-			}
+		longer, split, err := e.appendImages(ctx, out, t, notes[0])
+		if err != nil {
+			return nil, err
+		} else if len(updated) > 0 && (t.Search == subject.TogetherUnique || updated[string(longer[len(out):split])]) {
+			break
+		} else if updated != nil && len(longer)-e.start < rowsEventBytes {
+			updated[string(longer[split:])] = true
 		}
+		out = longer
 	}
 	e.end(out)
 	return notes, e.flushIfFull()
+}
+
+// appendImages also returns where the new row begins.
+func (e *Encoder) appendImages(ctx context.Context, out []byte, t *table, n txn.Note) (_ []byte, split int, err error) {
+	var large int64
+	for _, image := range []kv.Value{n.Before, n.After} {
+		split = len(out)
+		for _, ref := range image.Blobs() {
+			large += ref.Bytes
+		}
+		if image.HasBlobs() {
+			err = e.Afford(ctx, large)
+		}
+		if image.Exists() && err == nil {
+			out, err = t.appendImage(ctx, out, image, e.Blobs)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	return out, split, nil
 }
 
 func (e *Encoder) table(of []byte) (t *table, err error) {

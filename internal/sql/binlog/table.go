@@ -16,6 +16,7 @@ import (
 
 // table is one version of a table, made ready for use on every row.
 type table struct {
+	subject.Hints
 	id          uint64
 	columns     []column
 	described   []byte // its map, from its name on
@@ -25,12 +26,12 @@ type table struct {
 }
 
 func newTable(of []byte) (*table, error) {
-	def, err := subject.DecodeTable(of)
+	def, hints, err := subject.DecodeTable(of)
 	if err != nil {
 		return nil, err
 	}
 	count := len(def.Columns)
-	t := &table{id: uint64(def.Indexes[0].ID), everyColumn: bytes.Repeat([]byte{0xff}, (count+7)/8), values: make(sql.Row, count)}
+	t := &table{Hints: hints, id: uint64(def.Indexes[0].ID), everyColumn: bytes.Repeat([]byte{0xff}, (count+7)/8), values: make(sql.Row, count)}
 	stored, ordinals, nullable := make([]row.Column, count), make([]int, count), make([]byte, len(t.everyColumn))
 	var codes, metadata []byte
 	for i, c := range def.Columns {

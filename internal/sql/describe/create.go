@@ -70,7 +70,7 @@ func needsNaming(c sql.CollationID) bool {
 
 func (c column) definition(ctx *sql.Context, ofTable sql.CollationID) (string, error) {
 	collation, srid := c.collation(), ""
-	differs := c.isText() && collation != ofTable
+	differs := (c.isText() || c.Type.Members != nil) && collation != ofTable
 	if c.Type.SRID != nil {
 		srid = fmt.Sprintf("/*!80003 SRID %d */", *c.Type.SRID)
 	}

@@ -90,8 +90,13 @@ func (p Padding) Altered(env *Env, v any, from, to sql.Type) (_ any, _ sql.Type,
 	switch source, target := kindOf(from), kindOf(to); {
 	case v == nil:
 	case target == kindBit && types.IsText(from):
-		v, err = Store(env, v, from, types.Uint64)
+		whole := value{v, from}.text()
+		if _, err = Store(env, v, from, types.Uint64); err == nil { // MySQL reads only the digits that it begins with
+			v, err = Store(env, whole[:strings.IndexAny(whole+".", ".eE")], types.LongText, types.Uint64)
+		}
 		from = types.Uint64
+	case types.IsJSON(to) && (types.IsEnum(from) || types.IsSet(from)): // a member is read as a document
+		v, from = p.spelled(v, from)
 	case source == kindBit && types.IsText(to) && !types.IsTextBlob(to):
 		from = types.Uint64
 	case source != kindBit && source.isNumber() && target.isString():

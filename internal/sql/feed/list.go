@@ -101,7 +101,7 @@ func talliesOf(notes []txn.Note, names map[string]string) (tallies []tally, _ er
 		}
 		name, known := names[string(n.Subject)]
 		if !known {
-			def, err := subject.DecodeTable(n.Subject)
+			def, _, err := subject.DecodeTable(n.Subject)
 			if err != nil {
 				return nil, err
 			} else if len(names) == maxNames {

@@ -182,14 +182,33 @@ func (g *grammar) charsetOption() bool {
 
 // partitioning passes over PARTITION BY, which in MySQL only says where rows are kept.
 func (g *grammar) partitioning() {
+	if g.skipPartitions() {
+		g.add(&OptionClause{Name: "partition by"})
+	}
+}
+
+func (g *grammar) skipPartitions() bool {
 	if !g.take("partition by") {
-		return
+		return false
 	}
 	for !g.atEnd() && !g.startsQuery(g.next) && !g.peek().Is("as", "ignore", "replace") {
 		g.require(!g.sees("(") || g.closing(g.next) > 0)
 		g.next = max(g.next, g.closing(g.next)) + 1
 	}
-	g.add(&OptionClause{Name: "partition by"})
+	return true
+}
+
+// WithoutPartitions returns the statement's text without a table's PARTITION BY.
+func (s *Statement) WithoutPartitions() string {
+	edits := Edits{}
+	for g := (&grammar{tokens: s.Tokens}); g.at(1).Is("table") && g.next < len(g.tokens); g.next = max(g.next, g.closing(g.next)) + 1 {
+		first := g.next
+		g.skipPartitions()
+		for _, t := range g.tokens[first:g.next] { // one by one, since version comments may lie between them
+			edits[Extent{t.Start, t.End()}] = ""
+		}
+	}
+	return edits.Apply(s.Text)
 }
 
 func (g *grammar) createIndex(ix *IndexClause) Definition {

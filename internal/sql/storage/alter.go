@@ -308,8 +308,15 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 	return b, nil
 }
 
-// refuseCorrections fails if the feed is on, and a rewrite may change stored values that its statement does not mention.
+// refuseCorrections fails if the feed is on, and a rewrite may change stored values otherwise than its statement would in MySQL.
 func (c *change) refuseCorrections(ctx *sql.Context, s *reshaper) error {
+	for i, source := range s.sources {
+		if !s.converts[i] {
+			continue
+		} else if err := c.db.refuseConversion(ctx, &s.from.def.Columns[source], &s.to.def.Columns[i], s.from.schema[source].Type, s.to.schema[i].Type); err != nil {
+			return err
+		}
+	}
 	if !s.stale || !slices.Contains(s.intact, true) {
 		return nil
 	}

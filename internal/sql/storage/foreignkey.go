@@ -404,7 +404,10 @@ func (w *tableWriter) generateAfter(r sql.Row, changed []int) (misfit, err error
 			ordinals = append(ordinals, i)
 		}
 	}
-	return w.generateIn(w.env, r, ordinals, 1)
+	if misfit, err = w.generateIn(w.env, r, ordinals, 1); misfit != nil || err != nil {
+		return misfit, err
+	}
+	return nil, w.refuseKeptValues(r)
 }
 
 // keepChild fails unless a search for the children of parent would find child. The conversion

@@ -106,9 +106,11 @@ func (s *reshaper) correction() (name string) {
 		}
 		from, to := s.from.schema[s.sources[i]].Type, c.Type
 		switch {
-		case types.IsBit(to) && types.IsText(from), types.IsText(to) && (types.IsBit(from) || types.IsFloat(from)):
+		case types.IsBit(to), types.IsJSON(to):
+			return "corrected for fractions and members"
+		case types.IsText(to) && (types.IsBit(from) || types.IsFloat(from)):
 			return "corrected for bits and floats"
-		case types.IsEnum(to), types.IsSet(to), types.IsBit(to), types.IsJSON(to), types.IsBinaryType(to):
+		case types.IsEnum(to), types.IsSet(to), types.IsBinaryType(to):
 			name = "corrected"
 		}
 	}

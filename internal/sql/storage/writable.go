@@ -107,6 +107,9 @@ func (w *tableWriter) join() (err error) {
 		return nil
 	}
 	err = w.passGuard(w.ctx, w.tx)
+	if err == nil {
+		err = w.requireNotes(w.ctx)
+	}
 	if err == nil && w.auto >= 0 {
 		w.counter, err = w.db.counter(w.ctx, w.def.Counter)
 	}
@@ -322,7 +325,7 @@ func (w *tableWriter) DeleteAll() (removed int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return removed, w.clear()
+	return removed, cmp.Or(w.clear(), w.vouchFor(w.ctx, w.primary.span().Start))
 }
 
 func (w *tableWriter) clear() error {
@@ -345,7 +348,7 @@ func (w *tableWriter) Truncate() error {
 				w.database, child.Table, child.Name)
 		}
 	}
-	if err := w.clear(); err != nil {
+	if err := cmp.Or(w.clear(), w.vouchFor(w.ctx, w.primary.span().Start)); err != nil {
 		return err
 	}
 	if err := w.db.NoteDefinition(w.ctx, "TRUNCATE TABLE "+sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(w.def.Name)); err != nil || w.auto < 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/subject"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -21,6 +22,8 @@ type writer struct {
 	tx *txn.Txn
 	*layout
 	counter *sequence.Counter // nil if there is no need to tell it of values
+	hinted  []byte            // the subject of its last note
+	hints   subject.Hints
 }
 
 // forWrite is how a key is read when it is about to be written.
@@ -71,6 +74,9 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 	}
 	if old.value.Exists() && !bytes.Equal(key, old.key) {
 		writes, kept = append(writes, kv.Write{Key: old.key}), 0
+		if err := w.vouchFor(ctx, old.key); err != nil {
+			return err
+		}
 	}
 	if err := w.apply(ctx, writes); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -135,6 +136,35 @@ func EncodeTable(t *catalog.Table) []byte {
 	return out
 }
 
+// Hints say what a MySQL replica needs, beside a table's rows, to apply them rightly.
+type Hints struct {
+	Search Search
+	// TimeZone is the writer's, if a generated column or a check may depend on it. A replica computes those again.
+	TimeZone string
+}
+
+// Search says how a replica finds the rows of an event. The numbers are stored.
+type Search byte
+
+const (
+	// InOrder is for a table with a primary key.
+	InOrder Search = iota
+	// Together is for one without. The replica looks for all the old rows at once, and changes them in the order in which it meets them.
+	Together
+	// TogetherUnique is Together for a table with a unique key, in which that order could make a duplicate.
+	TogetherUnique
+)
+
+// After returns a table's subject, followed unless the hints are zero by
+//
+//	| search | time zone |
+func (h Hints) After(table []byte) []byte {
+	if h == (Hints{}) {
+		return table
+	}
+	return appendText(append(slices.Clip(table), byte(h.Search)), h.TimeZone)
+}
+
 // Columns returns those that the feed shows: all but the ones that exist for an index, which come last.
 func Columns(t *catalog.Table) []catalog.Column {
 	columns := t.Columns
@@ -145,7 +175,7 @@ func Columns(t *catalog.Table) []catalog.Column {
 }
 
 // DecodeTable is the inverse of EncodeTable. No column is virtual, since a note's rows have a field for each. It aliases subject.
-func DecodeTable(subject []byte) (*catalog.Table, error) {
+func DecodeTable(subject []byte) (_ *catalog.Table, hints Hints, _ error) {
 	r := codec.NewReader(subject[1:])
 	t := &catalog.Table{Indexes: []catalog.Index{{ID: catalog.ID(r.Uvarint())}}, Name: string(r.Bytes())}
 	for range r.Count() {
@@ -165,5 +195,8 @@ func DecodeTable(subject []byte) (*catalog.Table, error) {
 	for range r.Count() {
 		t.Indexes[0].Parts = append(t.Indexes[0].Parts, catalog.Part{Column: row.ColumnID(r.Uvarint()), Prefix: int(r.Uvarint())})
 	}
-	return t, r.Finish()
+	if r.Len() > 0 {
+		hints = Hints{Search(r.Byte()), string(r.Bytes())}
+	}
+	return t, hints, r.Finish()
 }

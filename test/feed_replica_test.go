@@ -1,0 +1,44 @@
+package test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestFeedTellsAReplicaAllThatItNeeds(t *testing.T) {
+	for name, statements := range map[string]string{
+		"zones": `CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMP, day DATE AS (DATE(at)) STORED); CREATE TABLE early (at TIMESTAMP CHECK (HOUR(at) < 3));
+			BEGIN; SET time_zone = '+09:00'; INSERT INTO t (id, at) VALUES (1, '2020-01-01 01:00'); SET time_zone = '-08:00'; INSERT INTO t (id, at) VALUES (2, '2020-01-01 23:00'); COMMIT;
+			INSERT INTO early VALUES ('2020-01-01 01:00'); SET time_zone = 'SYSTEM'; INSERT INTO t (id, at) VALUES (3, '2020-01-01 01:00')`,
+		"keyless": `CREATE TABLE t (item INT, n INT, KEY (item)); CREATE TABLE u (n INT UNIQUE, m INT UNIQUE); INSERT INTO t VALUES (1, 10); INSERT INTO u VALUES (1, 1), (2, 2);
+			BEGIN; UPDATE t SET n = 9; UPDATE t SET n = 10; UPDATE t SET n = 8; UPDATE u SET m = 3 WHERE n = 2; UPDATE u SET m = 2 WHERE n = 1; COMMIT`,
+		"partitions": `CREATE TABLE t (id INT PRIMARY KEY) /*!50100 PARTITION BY RANGE (id) (PARTITION p VALUES LESS THAN (10)) */; INSERT INTO t VALUES (21);
+			ALTER TABLE t PARTITION BY LIST (id) (PARTITION p VALUES IN (1))`,
+		"conversions": `CREATE TABLE t (e ENUM('10'), s VARCHAR(9), m ENUM('m', 'M') CHARSET binary); INSERT INTO t VALUES ('10', '2.5', 'M'), ('10', '1e2', 'm');
+			ALTER TABLE t MODIFY e JSON, MODIFY s BIT(32)`,
+		"members": "CREATE TABLE t (m ENUM('m', 'M') CHARSET binary); CREATE TABLE shown AS SELECT * FROM t; INSERT INTO shown VALUES ('M')",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, source := startFeed(t, oracleProgram("mysqld"))
+			r := startReplica(t, "--skip-log-bin")
+			r.follow(c, "shop", true)
+			execute(t, source, statements)
+			r.expectEqual(source, c, "shop")
+		})
+	}
+}
+
+func TestFeedRefusesWhatAReplicaWouldComputeOtherwise(t *testing.T) {
+	_, source := startFeed(t)
+	execute(t, source, `CREATE TABLE t (id INT PRIMARY KEY, f FLOAT, j JSON, d DATE); INSERT INTO t VALUES (1, 2.555, '2.5', '2024-03-04');
+		CREATE TABLE child (id INT, at TIMESTAMP, day DATE AS (DATE(at)) STORED, FOREIGN KEY (id) REFERENCES t (id) ON UPDATE CASCADE);
+		INSERT INTO child (id, at) VALUES (1, '2020-01-01 23:00'); UPDATE t SET id = 2`)
+	for _, statement := range []string{
+		"ALTER TABLE t MODIFY f FLOAT(9,2)", "ALTER TABLE t MODIFY f JSON", "ALTER TABLE t MODIFY f BIT(8)", "ALTER TABLE t MODIFY j INT", "ALTER TABLE t MODIFY d YEAR",
+		"SET time_zone = '+09:00'; UPDATE t SET id = 3",
+	} {
+		if _, err := source.Exec(statement); err == nil || !strings.Contains(err.Error(), "a replica could not reproduce") {
+			t.Errorf("%s: got %v", statement, err)
+		}
+	}
+}
