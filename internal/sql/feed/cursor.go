@@ -42,8 +42,8 @@ type cursor struct {
 }
 
 // newCursor calls evict if the node needs the cursor's memory, which the caller must close. It returns a cursor even with an error, to explain that.
-func (s *Service) newCursor(ctx context.Context, d *storage.Database, evict context.CancelCauseFunc) (*cursor, error) {
-	c := &cursor{Database: d, db: d.Manager().DB(), logger: s.Logger, memory: s.Memory.NewAccount(func(bool) { evict(workmem.ErrExhausted) })}
+func (s *Service) newCursor(ctx context.Context, d *storage.Database, evict func(again bool)) (*cursor, error) {
+	c := &cursor{Database: d, db: d.Manager().DB(), logger: s.Logger, memory: s.Memory.NewAccount(evict)}
 	c.oldest, c.aheadBytes = s.oldest(c.db), min(blobBytesAhead, s.Memory.Bytes()/8)
 	_, err := d.Manager().Run(ctx, txn.Options{ReadOnly: true, StoreTimeout: system.StoreTimeout(ctx)}, func(tx *txn.Txn) (err error) {
 		c.feed, err = d.Feed(ctx, tx)

@@ -147,6 +147,8 @@ func (d *dump) authorize() error {
 	return context.Cause(d.ctx)
 }
 
+func (d *dump) hangUp() { d.HangUp() }
+
 func (d *dump) begin(e extent) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/subject"
+	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -34,7 +35,7 @@ func (s *Service) List(ctx context.Context, l Listing) (lines [][]string, _ erro
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.newCursor(ctx, d, evict)
+	c, err := s.newCursor(ctx, d, func(bool) { evict(workmem.ErrExhausted) })
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/sql/binlog"
 	"github.com/varvedb/varve/internal/sql/subject"
+	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -34,6 +35,18 @@ type sink interface {
 	begin(extent) error
 	// take is a binlog.Encoder's Emit.
 	take(events []byte) error
+	// hangUp ends a take that is blocked. Any goroutine may call it.
+	hangUp()
+}
+
+// evicting returns what frees a stream's memory. One that does not heed its context is waiting for its reader.
+func evicting(cancel context.CancelCauseFunc, to sink) func(again bool) {
+	return func(again bool) {
+		cancel(workmem.ErrExhausted)
+		if again {
+			to.hangUp()
+		}
+	}
 }
 
 func endsFeed(notes []txn.Note) bool {
@@ -48,7 +61,7 @@ func (s *Service) publish(ctx context.Context, sub subscription, to sink) error 
 	if err != nil {
 		return err
 	}
-	c, err := s.newCursor(ctx, d, evict)
+	c, err := s.newCursor(ctx, d, evicting(evict, to))
 	if err == nil {
 		defer c.memory.Close()
 		err = c.seek(ctx, sub)

@@ -9,7 +9,6 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
 // A node sends the owner a subscription, as JSON. Each frame of the answer begins with one of these bytes.
@@ -56,6 +55,8 @@ func (s *Service) Serve() {
 type peer struct{ *rpc.Conn }
 
 func (p peer) begin(e extent) error { return p.send(extentFrame, e) }
+
+func (p peer) hangUp() { p.Close() }
 
 func (p peer) take(events []byte) error {
 	return p.Send(append(append(p.Frame(), eventsFrame), events...))
@@ -112,7 +113,7 @@ func (s *Service) subscribeAt(ctx context.Context, owner rpc.ID, sub subscriptio
 	ctx, evict := context.WithCancelCause(ctx)
 	defer evict(nil)
 	defer context.AfterFunc(ctx, conn.Close)()
-	memory := s.Memory.NewAccount(func(bool) { evict(workmem.ErrExhausted) })
+	memory := s.Memory.NewAccount(evicting(evict, to))
 	defer memory.Close()
 	admit := func(bytes int) error {
 		err := memory.Pass(ctx, int64(bytes))

@@ -23,6 +23,9 @@ type Request struct {
 	// The client says these beforehand, in user variables.
 	heartbeat time.Duration
 	checksum  string
+
+	// HangUp closes the client's connection. Its session sets it.
+	HangUp func()
 }
 
 // interval is the commits from first, up to but not including end.

@@ -25,6 +25,7 @@ func (s *Session) DumpFeed(req feed.Request, client feed.Client) error {
 	}
 	ctx := s.process.BeginStatement(st, s.feedDatabase())
 	defer s.process.EndStatement(s.GetCurrentDatabase())
+	req.HangUp = s.process.Kill
 	return s.engine.feeds.Dump(s.template.WithContext(ctx), s.Principal(), req, feedClient{client, s})
 }
 

@@ -126,6 +126,7 @@ func (s *Set) Get(x Name) (current Value) {
 
 // Put changes a variable.
 func (s *Set) Put(x Name, to Value) (err error) {
+	x.name = strings.Clone(x.name) // or it would keep the whole text of its statement
 	s.keepForCaller(x)
 	for _, marked := range s.marks {
 		if _, kept := marked[x]; !kept && !s.OfRoutine(x) {
@@ -199,6 +200,7 @@ func (s *Set) Mark() (marked map[Name]Value, forget func()) {
 
 // SetPrepared names a statement, or with nil frees the name.
 func (s *Set) SetPrepared(name string, st *parse.Statement) {
+	name = strings.Clone(name) // as in Put
 	if s.prepared[name] == st {
 		return
 	}
