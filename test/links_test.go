@@ -77,12 +77,15 @@ func TestPathsInDocumentsExist(t *testing.T) {
 
 // A change rewrites what it outdates, and history goes to the journal. A new feature's page may raise the last limit.
 func TestTheManualStaysShort(t *testing.T) {
-	for pattern, most := range map[string]int{"README.md": 1100, "CHANGELOG.md": 3100, "docs/*.md": 50600} {
+	const knownIssues = "docs/known-issues.md" // has its own limit, so that no bug goes unlisted for want of room
+	for pattern, most := range map[string]int{"README.md": 1100, "CHANGELOG.md": 3100, "docs/*.md": 49151, knownIssues: 2300} {
 		pages, err := filepath.Glob("../" + pattern)
 		must(t, err)
 		words := 0
 		for _, page := range pages {
-			words += len(strings.Fields(readFile(t, page)))
+			if pattern == knownIssues || page != "../"+knownIssues {
+				words += len(strings.Fields(readFile(t, page)))
+			}
 		}
 		if words > most {
 			t.Errorf("%s has %d words, and may have %d", pattern, words, most)

@@ -1,5 +1,5 @@
 """Starts real processes on loopback for the reproductions that import it. The binary is $VARVE."""
-import atexit, json, os, resource, shutil, signal, socket, subprocess, sys, tempfile, threading, time, urllib.request
+import atexit, json, os, resource, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, urllib.request
 
 import pymysql
 
@@ -158,3 +158,31 @@ def in_background(work):
 
 def move(via, database, to):
     wait_for("the database has moved", lambda: sql(via.connect(), "call varve.move('%s', '%s')" % (database, to.name)) is not None)
+
+
+def count_to(n):
+    """Returns the start of a query that has the numbers i in the table n."""
+    return "with recursive n (i) as (select 1 union all select i + 1 from n where i < %d) " % n
+
+
+def open_cursor(connection, query):
+    """Executes a query that has no parameters with a server-side cursor, and returns the ID of its statement."""
+    connection._execute_command(pymysql.constants.COMMAND.COM_STMT_PREPARE, query)
+    statement = connection._read_packet().get_all_data()[1:5]
+    while not connection._read_packet().is_eof_packet():
+        pass
+    connection._execute_command(pymysql.constants.COMMAND.COM_STMT_EXECUTE, statement + struct.pack("<BI", 1, 1))
+    while not connection._read_packet().is_eof_packet():
+        pass
+    return statement
+
+
+def replica_session(owner, other, query):
+    """Gives the database d a replica on the other node, and returns a session that this has answered."""
+    move(owner, "d", owner)
+    sql(owner.connect(), "call varve.set_replicas('d', 1)")
+    c = other.connect(database="d")
+    sql(c, "set varve_read_from = 'replica'")
+    metrics = lambda: urllib.request.urlopen("http://127.0.0.1:%d/metrics" % other.http).read().decode().splitlines()
+    wait_for("the replica answers", lambda: sql(c, query) and any(l.startswith("varve_replica_reads_total") and l.split()[1] != "0" for l in metrics()))
+    return c
