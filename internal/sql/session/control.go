@@ -39,6 +39,7 @@ func (s *Session) control(ctx *sql.Context, st *parse.Statement) error {
 	case *sqlparser.Kill:
 		id, _ := strconv.ParseUint(sqlparser.String(ast.ConnID), 10, 32)
 		if node := s.engine.nodeOf(uint32(id)); node != "" && !s.process.Forwarded {
+			s.access.NeedsNone() // that node checks
 			return s.router.killElsewhere(ctx, node, st)
 		}
 		return s.admin.kill(ctx, uint32(id), ast.Connection)
