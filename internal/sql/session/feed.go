@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/binlog"
 	"github.com/varvedb/varve/internal/sql/feed"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -44,6 +45,16 @@ func (c feedClient) Flush() error {
 func (c *core) feedDatabase() string {
 	name, _ := feed.Granted(c.process.Principal)
 	return name
+}
+
+// ErrorForReplica returns the error that a statement's client is to get. A replica connects again only after
+// an error of the network's, so it gets one for any passing fault of the statements with which it prepares.
+func (s *Session) ErrorForReplica(st *parse.Statement, err error) error {
+	if sqlerr.EndsTransaction(err) && s.feedDatabase() != "" && s.onlyTidies(st) {
+		s.released = true
+		return feed.ErrBroken.New("Connect again: %s", sqlerr.Translate(err).Message)
+	}
+	return sqlerr.Translate(err)
 }
 
 // snapshotDatabase returns the one that START TRANSACTION WITH CONSISTENT SNAPSHOT is about.

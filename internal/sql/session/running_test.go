@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqltest"
@@ -74,6 +76,30 @@ func TestAProcedureOnAQuietNodeHearsOfARevoke(t *testing.T) {
 	names.CatchUp(t.Context()) // as a cluster has each node do before the REVOKE returns
 	holder("rollback")
 	if got := <-reply; got != "error 1142" {
+		t.Errorf("got %s", got)
+	}
+}
+
+// twoNodes is the roster of node 1, which knows of one other.
+type twoNodes struct{ other rpc.ID }
+
+func (twoNodes) Number() uint32           { return 1 }
+func (r twoNodes) Numbered(uint32) rpc.ID { return r.other }
+
+func TestAKillReachesAnotherNode(t *testing.T) {
+	far := rpctest.Listen(t)
+	_, owner, host := sqltest.NewEnginesBetween(t, simstore.NewMemory(), rpctest.Listen(t), far)
+	root, names := sql.Client{User: "root", Address: "localhost"}, system.NewCache(system.Local{Opener: host}, clock.System{})
+	near := session.NewEngine(session.Config{
+		Host: sqltest.Absent{Node: host, Owner: far.Self()}, System: names, WorkBytes: sqltest.WorkBytes, Logger: slog.Default(),
+		Cluster: session.Cluster{Peers: rpctest.Listen(t), Roster: twoNodes{far.Self()}},
+	})
+	t.Cleanup(names.Close)
+	t.Cleanup(near.Close)
+	victim, killer := owner.NewSession(root, session.Conn{ID: 7}), near.NewSession(root, session.Conn{ID: near.NewConnectionID()})
+	defer victim.Close()
+	defer killer.Close()
+	if got := replyTo(killer, "kill query 7"); got != "ok 0" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -127,3 +127,12 @@ func TestAStoppingNodeRunsWhatTrailsACommit(t *testing.T) {
 	c.must("set autocommit = 1", "show warnings")
 	c.expect("error 50003", "delete from t")
 }
+
+func TestAStoppingNodeHasAReplicaConnectAgain(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create user follower", "grant replication slave on d.* to follower")
+	replica, other := r.dial("follower@/"), r.dial("root@/")
+	r.server.Drain(t.Context())
+	replica.expect("error 1158", "select @@global.server_id")
+	other.expect("error 50003", "select @@global.server_id")
+}

@@ -31,7 +31,7 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) er
 	c.answering.Store(true)
 	if err := c.refusalOf(st); err != nil {
 		c.turnedAway = true
-		return err
+		return c.session.Load().ErrorForReplica(st, err)
 	}
 	s, r := c.session.Load(), &c.reply
 	r.form, r.inSet, r.ofCall = as, false, s.IsCall(st) && s.TakesSeveralResults()
@@ -50,7 +50,7 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) er
 	if void := c.holdOrRelease(result); void != nil {
 		return void
 	} else if err != nil {
-		return sqlerr.Translate(err)
+		return s.ErrorForReplica(st, err)
 	}
 	return c.sendResult(result, s.ReportedWarnings())
 }
