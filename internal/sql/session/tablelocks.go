@@ -23,10 +23,9 @@ import (
 )
 
 var (
-	errLockedForRead  = sqlerr.Code{Number: 1099, State: "HY000"}
-	errNotLocked      = sqlerr.Code{Number: 1100, State: "HY000"}
-	errSharedSnapshot = sqlerr.Unsupported.New("A READ ONLY transaction cannot lock rows; begin it without READ ONLY, or leave out FOR SHARE")
-	errUnlocked       = fmt.Errorf("%w: a table was unlocked after the snapshot was taken", txn.ErrConflict)
+	errLockedForRead = sqlerr.Code{Number: 1099, State: "HY000"}
+	errNotLocked     = sqlerr.Code{Number: 1100, State: "HY000"}
+	errUnlocked      = fmt.Errorf("%w: a table was unlocked after the snapshot was taken", txn.ErrConflict)
 )
 
 // lockTables runs LOCK TABLES. If all the locks are READ LOCAL, the session also gets a snapshot.
@@ -235,9 +234,6 @@ func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 		if err := s.tx.refuseWrite(d); err != nil {
 			return err
 		}
-	}
-	if mode, st := s.tx.mode, s.run.statement; (mode == txnmode.ExplicitReadOnly || mode == txnmode.ImplicitReadOnly) && c.Mode == tablelock.Read && st.Kind != parse.Read && st.Is(parse.Locks) {
-		return errSharedSnapshot
 	}
 	return s.locks.useTable(ctx, d, c)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -91,7 +92,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 	i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d })
 	if i < 0 {
-		if tx.mode.OnSnapshot() || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
+		if tx.onSnapshot() || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
 			if err := tx.awaitPending(); err != nil {
 				return nil, err
 			}
@@ -116,7 +117,7 @@ func (tx *txnManager) advise(t *dbTxn) {
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	tx.lastOpened = d
 	var policy hotrows.Policy
-	if tx.mode.Open() && !tx.mode.OnSnapshot() {
+	if tx.mode.Open() && !tx.onSnapshot() {
 		policy = tx.hotRows.on(d)
 	}
 	restarts := 0
@@ -125,7 +126,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	}
 	t := d.Manager().Begin(txn.Options{
 		Restarts:     restarts,
-		ReadOnly:     tx.mode.OnSnapshot(),
+		ReadOnly:     tx.onSnapshot(),
 		Dated:        tx.dumping() && tx.mode == txnmode.Snapshot,
 		Backdating:   tx.backdating(d),
 		OneShot:      !tx.mode.Open(),
@@ -147,7 +148,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 
 		ImplicitLockBytes: tx.engine.workMemory.Bytes() / implicitLocksInWorkBytes,
 	})
-	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.askedAt.IsZero() && tx.mode.OnSnapshot(), tableReleases: d.TableLocks.Releases()}
+	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.askedAt.IsZero() && tx.onSnapshot(), tableReleases: d.TableLocks.Releases()}
 }
 
 // backdating allows for the message from the client's node, whose time on the way makes askedAt late. A tool that aligns
@@ -163,9 +164,23 @@ func (tx *txnManager) backdating(d *storage.Database) (to txn.Backdating) {
 	return to
 }
 
-// upgrade empties a transaction that has only read a snapshot, and makes it one that may write to the same database.
+// admitSharer has a READ ONLY transaction upgraded before a query that locks rows.
+func (tx *txnManager) admitSharer(d *storage.Database, q *planner.Query) error {
+	if st := tx.run.statement; !tx.mode.SaidReadOnly() || tx.sharesRows || !q.CallsLocker() && (st.Kind == parse.Read || !st.Is(parse.Locks)) {
+		return nil
+	} else if err := tx.needOwner(d, "FOR SHARE"); err != nil {
+		return err
+	}
+	return tx.run.fail(errMustUpgrade)
+}
+
+// upgrade empties a transaction that has only read a snapshot, and makes it one that may lock rows of the same database and, unless it is read-only, write them.
 func (tx *txnManager) upgrade() {
-	tx.mode = txnmode.Explicit
+	if tx.mode.SaidReadOnly() {
+		tx.sharesRows = true
+	} else {
+		tx.mode = txnmode.Explicit
+	}
 	if snapshot := tx.main; snapshot != nil {
 		snapshot.Abort()
 		tx.main = tx.beginOn(snapshot.database)

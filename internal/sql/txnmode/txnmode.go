@@ -66,6 +66,9 @@ func (m Mode) Explicit() bool {
 	return m == Explicit || m == ExplicitReadOnly || m == Snapshot || m == ReadLocks || m == Past
 }
 
+// SaidReadOnly reports whether a transaction is open, and is READ ONLY.
+func (m Mode) SaidReadOnly() bool { return m == ExplicitReadOnly || m == ImplicitReadOnly }
+
 // ReadOnly reports whether a write is refused.
 func (m Mode) ReadOnly() bool {
 	return m == Reading || m == ImplicitReadOnly || m == ExplicitReadOnly || m == ReadLocks || m == Past
