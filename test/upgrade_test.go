@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 	"github.com/varvedb/varve/internal/server/status"
 )
@@ -207,6 +208,22 @@ func TestUpgradeOutwaitsAPausedOlderNodeAndThenShutsItOut(t *testing.T) {
 	}
 	if after := queryText(t, root, "SELECT COUNT(*) FROM "+table); after != before {
 		t.Errorf("its database had %s rows, and now has %s", before, after)
+	}
+
+	// Left alone, it takes the system database, which it cannot serve.
+	opened := func() int {
+		return strings.Count(readFile(t, old.Log), `"database opened" db=`+base.SystemDatabase.String())
+	}
+	earlier := opened()
+	c.members[names[0]].Kill()
+	c.members[names[1]].Kill()
+	c.await("the older node has opened the system database", func() bool {
+		stale.Exec("SELECT 1")
+		return opened() > earlier
+	})
+	c.start(names[0])
+	if after := queryText(t, clustertest.Connect(t, c.members[names[0]].mysql, ""), "SELECT COUNT(*) FROM "+table); after != before {
+		t.Errorf("after a restart it has %s rows, not %s", after, before)
 	}
 }
 

@@ -95,6 +95,9 @@ type Cluster struct {
 	losePatience context.CancelFunc
 	patientUntil time.Time // when that will be; Leave sets it for Close
 
+	// outdated has the rpc.IDs of older nodes that have said that they are tooOld. A starting node has yet to learn the cluster version.
+	outdated sync.Map
+
 	mu      sync.Mutex
 	hints   map[base.DatabaseID]hint
 	tenures map[base.DatabaseID]*tenure
@@ -328,7 +331,10 @@ func (c *Cluster) judge(except rpc.ID) placement.Judge {
 
 // tooOld reports whether a node's build cannot serve the store. One that was paused
 // through a finalisation becomes a member again when it wakes, but can run no statement.
-func (c *Cluster) tooOld(id rpc.ID) bool { return !id.Supports(c.env.Version.Current()) }
+func (c *Cluster) tooOld(id rpc.ID) bool {
+	_, said := c.outdated.Load(id)
+	return said || !id.Supports(c.env.Version.Current())
+}
 
 func (c *Cluster) hint(id base.DatabaseID) (hint, bool) {
 	c.mu.Lock()

@@ -68,6 +68,9 @@ func (s sharedSystem) Read(ctx context.Context, from system.Position) (delta *sy
 		}
 		if err == nil {
 			s.lastRead.Store(at)
+		} else if errors.Is(err, version.ErrIncompatible) && at.Versions().Latest == version.Previous {
+			c.outdated.Store(at, true)
+			return fmt.Errorf("%w: node %s: %v", rpc.ErrNotSent, at.Address(), err)
 		}
 		return repeatable(err)
 	})
