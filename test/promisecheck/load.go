@@ -34,6 +34,7 @@ func schema() []string {
 		"CREATE TABLE bulk (n INT PRIMARY KEY, writer BIGINT, pad VARBINARY(4000), KEY (writer))",
 		"INSERT INTO bulk WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 900) SELECT n, 0, '' FROM r",
 		"CREATE TABLE flags (n INT PRIMARY KEY)",
+		"CREATE TABLE idle (n INT PRIMARY KEY)",
 		"CREATE TABLE auto (n BIGINT AUTO_INCREMENT PRIMARY KEY, id BIGINT, i INT)",
 		"CREATE PROCEDURE bump(a INT, b INT, v BIGINT, w BIGINT) BEGIN UPDATE reg SET ver = ver + 1, writer = v WHERE k = a; " +
 			"UPDATE reg SET ver = ver + 1, writer = w WHERE k = b; SELECT k, ver, writer FROM reg WHERE k IN (a, b); END",

@@ -287,7 +287,7 @@ func (w *worker) rowMutex() {
 // lockedReader reads as a dump does. All that it reads is judged as one transaction, since it is one snapshot.
 func (w *worker) lockedReader() {
 	w.begin("txn", "read: LOCK TABLES")
-	err := w.exec("LOCK TABLES nums READ LOCAL") // so the tables that it reads go on changing
+	err := w.exec("LOCK TABLES idle READ LOCAL") // so the tables that it reads go on changing
 	for i := 0; i < 3 && err == nil; i++ {
 		err = w.readSome()
 		rest(time.Duration(w.IntN(500)) * time.Millisecond)
