@@ -60,8 +60,8 @@ type dump struct {
 // errAllSent ends a dump that does not wait for more commits.
 var errAllSent = errors.New("the client has every commit")
 
-// ErrBroken is for what may pass. A replica takes it for a lost connection, and tries again.
-var ErrBroken = sqlerr.Code{Number: 1158, State: "08S01"}
+// errBroken is for what may pass. A replica takes it for a lost connection, and tries again.
+var errBroken = sqlerr.Code{Number: 1158, State: "08S01"}
 
 // Dump sends an account's feed to its client. It returns nil only to one that has asked not to wait.
 func (s *Service) Dump(ctx *sql.Context, p *account.Principal, req Request, client Client) error {
@@ -71,7 +71,7 @@ func (s *Service) Dump(ctx *sql.Context, p *account.Principal, req Request, clie
 	} else if errFatal.Is(err) {
 		return err
 	}
-	return ErrBroken.New("The feed was interrupted; connect again to go on: %s", sqlerr.Translate(err).Message)
+	return errBroken.New("The feed was interrupted; connect again to go on: %s", sqlerr.Translate(err).Message)
 }
 
 func (s *Service) dump(ctx *sql.Context, p *account.Principal, req Request, client Client) error {

@@ -48,11 +48,11 @@ func (c *core) feedDatabase() string {
 }
 
 // ErrorForReplica returns the error that a statement's client is to get. A replica connects again only after
-// an error of the network's, so it gets one for any passing fault of the statements with which it prepares.
+// an error of the network's or a shutdown, so it is told of one for any passing fault of the statements with which it prepares.
 func (s *Session) ErrorForReplica(st *parse.Statement, err error) error {
 	if sqlerr.EndsTransaction(err) && s.feedDatabase() != "" && s.onlyTidies(st) {
 		s.released = true
-		return feed.ErrBroken.New("Connect again: %s", sqlerr.Translate(err).Message)
+		return sqlerr.Code{Number: 1053, State: "08S01"}.New("Connect again: %s", sqlerr.Translate(err).Message)
 	}
 	return sqlerr.Translate(err)
 }

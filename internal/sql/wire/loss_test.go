@@ -133,6 +133,6 @@ func TestAStoppingNodeHasAReplicaConnectAgain(t *testing.T) {
 	r.dial("root@/d").must("create user follower", "grant replication slave on d.* to follower")
 	replica, other := r.dial("follower@/"), r.dial("root@/")
 	r.server.Drain(t.Context())
-	replica.expect("error 1158", "select @@global.server_id")
+	replica.expect("error 1053", "select @@global.server_id")
 	other.expect("error 50003", "select @@global.server_id")
 }
