@@ -1,19 +1,14 @@
 package expr
 
 import (
-	"bytes"
-	"io"
 	"iter"
 	"regexp"
-	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/varvedb/varve/internal/sql/icu"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
-
-// Go's regexp does the matching, in linear time. Its classes are ASCII and its positions are
-// bytes, so patterns and positions are translated, and what it would match differently is refused.
 
 var regexpFunctions = []*Function{
 	{"regexp_like", "SS[s", compared, truthValued, nil, searching(2, (*searcher).like)},
@@ -27,9 +22,6 @@ const (
 	maxPatternBytes = 64 << 10
 	maxOccurrence   = 1 << 20
 	maxRegexpSteps  = 1 << 31
-
-	// A search that may take more steps than this is done in a slower way, which can be interrupted.
-	briefRegexpSteps = 1 << 22
 
 	// compiledBytes is the most that one byte of a pattern becomes, as in \w{1000}. Go stops at compiledLimit.
 	compiledBytes = 32 << 10
@@ -49,18 +41,10 @@ func searching(flagsAt int, eval func(*searcher, *Arguments) any) func(*Argument
 }
 
 var (
-	errRegexp        = sqlerr.Code{Number: 3685, State: "HY000"}
+	errRegexp        = icu.Invalid
 	errRegexpIndex   = sqlerr.Code{Number: 3686, State: "HY000"}
-	regexpToken      = regexp.MustCompile(`(?s)\\Q.*?(?:\\E|$)|\\[pPx]\{[^}]*\}|\\.|\[:[a-z]+:\]|\[\^?\]?|\(\?[a-z-]+|.`)
-	replacementToken = regexp.MustCompile(`(?s)\\.|\$\d?|[^\\$]+`)
+	replacementToken = regexp.MustCompile(`(?s)\\[uU][[:xdigit:]]{4}|\\.|\$\d?|[^\\$]+`)
 )
-
-// classes are as ICU has them, which MySQL uses.
-var classes = map[string]string{
-	`\w`: `\pL\pM\p{Nd}\p{Pc}`, `\d`: `\p{Nd}`, `\s`: `\t-\r\x85\pZ`,
-	"[:alpha:]": `\pL`, "[:alnum:]": `\pL\p{Nd}`, "[:digit:]": `\p{Nd}`, "[:upper:]": `\p{Lu}`, "[:lower:]": `\p{Ll}`, "[:punct:]": `\pP`,
-	"[:space:]": `\t-\r\x85\pZ`, "[:blank:]": `\t\p{Zs}`, "[:word:]": `\pL\pM\p{Nd}\p{Pc}`, "[:graph:]": `\pL\pM\pN\pP\pS`, "[:print:]": `\pL\pM\pN\pP\pS\p{Zs}`,
-}
 
 // searcher is one of the REGEXP functions, with the pattern that it last compiled.
 type searcher struct {
@@ -69,13 +53,7 @@ type searcher struct {
 	tests      bool // it tells only whether there is a match
 
 	source, flags string
-	compiled      *regexp.Regexp
-	resumed       *regexp.Regexp // if it looksBack: any one character, and then the pattern as a group
-	steps         int64          // for each byte of a text, at most
-	looksBack     bool           // it has ^ or \b
-	asciiOnly     bool           // it has something that Go knows only for ASCII
-	seeksEnd      bool           // it has $, which ICU also finds before a last line break
-	needed        []byte         // ASCII that every match has, in lower case
+	compiled      *icu.Pattern
 }
 
 func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
@@ -89,70 +67,24 @@ func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
 	if err := a.Env.afford(min(int64(len(source))*compiledBytes, compiledLimit)); err != nil {
 		return err
 	}
-	var pattern strings.Builder
-	if last := strings.LastIndexAny(flags, "ci"); last < 0 && s.ignoreCase || last >= 0 && flags[last] == 'i' {
-		pattern.WriteString("(?i)")
-	}
-	if strings.Contains(flags, "m") {
-		pattern.WriteString("(?m)")
-	}
-	inSet, previous := false, ""
-	for _, token := range regexpToken.FindAllString(source, -1) {
-		if inSet && (token[0] == '[' && !strings.HasPrefix(token, "[:") || token == "&" && previous == "&") {
-			return sqlerr.Unsupported.New(`Not supported in a regular expression: a set within a set, or &&; for the character itself, write \[ or \&`)
-		}
-		previous = token
-		pattern.WriteString(s.translate(token, inSet))
-		inSet = inSet && token != "]" || !inSet && token[0] == '[' && classes[token] == ""
-	}
-	if s.compiled, err = regexp.Compile(pattern.String()); err == nil && s.looksBack && !s.tests {
-		if strings.HasPrefix(previous, `\Q`) && !strings.HasSuffix(previous, `\E`) {
-			pattern.WriteString(`\E`)
-		}
-		s.resumed, err = regexp.Compile("(?s:.)(" + pattern.String() + ")")
-	}
+	last := strings.LastIndexAny(flags, "ci")
+	compiled, err := icu.Compile(source, icu.Flags{
+		IgnoreCase: last < 0 && s.ignoreCase || last >= 0 && flags[last] == 'i',
+		Multiline:  strings.Contains(flags, "m"), DotAll: strings.Contains(flags, "n"), UnixLines: strings.Contains(flags, "u"),
+	})
 	if err != nil {
-		s.compiled = nil
-		return errRegexp.New("The regular expression is invalid, or not supported: %.200s", err)
+		return err
+	} else if compiled.LoopsOnNothing && !s.tests {
+		return sqlerr.Unsupported.New("Not supported in a regular expression: to repeat what may be empty, as (a*)+ does, except in REGEXP_LIKE")
 	}
-	parsed, _ := syntax.Parse(pattern.String(), syntax.Perl)
-	s.steps, s.needed = countSteps(parsed), neededBy(parsed)
 	// The matcher has up to two threads for each step, and each has the start and the end of every group.
-	if err = a.Env.afford(2 * s.steps * int64(s.compiled.NumSubexp()) * 2 * 8); err != nil {
-		s.compiled = nil
+	if err = a.Env.afford(2 * compiled.Steps * int64(compiled.Groups()) * 2 * 8); err == nil {
+		s.compiled = compiled
 	}
 	return err
 }
 
-func (s *searcher) translate(token string, inSet bool) string {
-	opposite := classes[strings.ToLower(token)]
-	switch class := classes[token]; {
-	case class != "" && inSet:
-		return class
-	case class != "":
-		return "[" + class + "]"
-	case opposite != "" && !inSet:
-		return "[^" + opposite + "]"
-	case opposite != "":
-		s.asciiOnly = true
-	case inSet:
-	case token == `\b`, token == `\B`:
-		s.asciiOnly, s.looksBack = true, true
-	case token == "^", token == `\A`:
-		s.looksBack = true
-	case token == "$" && s.tests:
-		return `(?:$|\r?\n\z)`
-	case token == "$":
-		s.seeksEnd = !strings.Contains(s.flags, "m")
-	case token == "." && (strings.Contains(s.flags, "n") || strings.Contains(s.source, "(?s")):
-		return `(?s:.)`
-	case token == "." && !strings.Contains(s.flags, "u"):
-		return `[^\n-\r\x85\x{2028}\x{2029}]`
-	}
-	return token
-}
-
-// begin returns the text, split at the given position. It refuses what Go would match differently.
+// begin returns the text, split at the given position.
 func (s *searcher) begin(a *Arguments, position int) (before, rest string, ok bool) {
 	text, flags := a.Text(0), ""
 	if s.flagsAt < len(a.values) {
@@ -164,12 +96,12 @@ func (s *searcher) begin(a *Arguments, position int) (before, rest string, ok bo
 		a.Fail(err)
 	case !utf8.ValidString(text):
 		a.Fail(errRegexp.New("A regular expression cannot search bytes that are not UTF-8"))
-	case s.steps*int64(len(text)) > maxRegexpSteps:
+	case s.compiled.Steps*int64(len(text)) > maxRegexpSteps:
 		a.Fail(errRegexpTimeout.New("Timeout exceeded in regular expression match"))
 	case position < 1 || position > max(length, 1):
 		a.Fail(errRegexpIndex.New("Index out of bounds in regular expression search"))
-	case s.asciiOnly && length < len(text), s.looksBack && position > 1, s.seeksEnd && strings.HasSuffix(text, "\n"):
-		a.Fail(sqlerr.Unsupported.New(`Not supported in a regular expression: \b on text that is not ASCII, ^ or \b after a position, and where $ is before a last line break`))
+	case s.compiled.LooksBack && position > 1:
+		a.Fail(sqlerr.Unsupported.New(`Not supported in a regular expression: ^ or \b after a position`))
 	case position == 1:
 		return "", text, true
 	default:
@@ -181,7 +113,7 @@ func (s *searcher) begin(a *Arguments, position int) (before, rest string, ok bo
 
 // occurrence returns where the nth match is, or nil.
 func (s *searcher) occurrence(a *Arguments, text string, n int) []int {
-	if min(n, len(text))*(s.compiled.NumSubexp()+1) > maxOccurrence {
+	if min(n, len(text))*(s.compiled.Groups()+1) > maxOccurrence {
 		a.Fail(sqlerr.Unsupported.New("The occurrence of a regular expression is too large"))
 		return nil
 	}
@@ -198,12 +130,16 @@ func (s *searcher) occurrence(a *Arguments, text string, n int) []int {
 // touch the one before, so .* matches twice. Each search may read all the rest of the text, however early its match is.
 func (s *searcher) matches(a *Arguments, text string) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
+		search := s.compiled.In(text)
 		for at := 0; at <= len(text); {
 			if err := Proceed(a.Env.Ctx); err != nil {
 				a.Fail(err)
 				return
 			}
-			match := s.find(a, text, at)
+			match, err := search.Find(a.Env.Ctx, at)
+			if err != nil {
+				a.Fail(err)
+			}
 			if match == nil || !yield(match) {
 				return
 			}
@@ -215,97 +151,16 @@ func (s *searcher) matches(a *Arguments, text string) iter.Seq[[]int] {
 	}
 }
 
-// find returns the first match that begins at an offset, or later.
-func (s *searcher) find(a *Arguments, text string, at int) (match []int) {
-	if at == 0 || !s.looksBack {
-		match = s.firstMatch(a, s.compiled, text[at:])
-	} else {
-		_, width := utf8.DecodeLastRuneInString(text[:at])
-		at -= width
-		if match = s.firstMatch(a, s.resumed, text[at:]); match != nil {
-			match = match[2:]
-		}
-	}
-	for i := range match {
-		if match[i] >= 0 {
-			match[i] += at
-		}
-	}
-	return match
-}
-
-// isBrief reports whether a search is sure to be over so soon that KILL can wait for it.
-func (s *searcher) isBrief(text string) bool {
-	const groupsPerStep = 16 // copying the positions of so many takes about as long as a step
-	return s.steps*int64(len(text))*int64(1+s.compiled.NumSubexp()/groupsPerStep) <= briefRegexpSteps
-}
-
-func (s *searcher) firstMatch(a *Arguments, re *regexp.Regexp, text string) []int {
-	if s.isBrief(text) {
-		return re.FindStringSubmatchIndex(text)
-	} else if prefix, _ := re.LiteralPrefix(); !strings.Contains(text, prefix) { // which the matcher looks for only in a string
-		return nil
-	}
-	return re.FindReaderSubmatchIndex(&interruptibleText{a, text})
-}
-
-// interruptibleText feeds the matcher, which has no other way to be stopped. It fails the call, and ends, if the statement is interrupted.
-type interruptibleText struct {
-	a    *Arguments
-	rest string
-}
-
-func (t *interruptibleText) ReadRune() (rune, int, error) {
-	if err := t.a.Env.Ctx.Err(); err != nil {
-		t.a.Fail(err)
-		return 0, 0, err
-	} else if t.rest == "" {
-		return 0, 0, io.EOF
-	}
-	c, width := utf8.DecodeRuneInString(t.rest)
-	t.rest = t.rest[width:]
-	return c, width, nil
-}
-
 func (s *searcher) like(a *Arguments) any {
 	_, text, ok := s.begin(a, 1)
-	if ok = ok && s.mayMatch(text); ok && s.isBrief(text) {
-		return truthOf(s.compiled.MatchString(text))
+	if !ok {
+		return truthOf(false)
 	}
-	return truthOf(ok && s.firstMatch(a, s.compiled, text) != nil)
-}
-
-// mayMatch rules out most short texts by a search for bytes. Go's matcher makes one only for a prefix whose case counts.
-func (s *searcher) mayMatch(text string) bool {
-	var lowered [1024]byte
-	if len(s.needed) == 0 || len(text) > len(lowered) {
-		return true
+	found, err := s.compiled.In(text).Matches(a.Env.Ctx)
+	if err != nil {
+		a.Fail(err)
 	}
-	for i := range len(text) {
-		lowered[i] = text[i] | lowerCaseBit
-	}
-	// Outside ASCII, only the Kelvin sign and the long s are another case of something in it.
-	return bytes.Contains(lowered[:len(text)], s.needed) || strings.Contains(text, "\u212a") || strings.Contains(text, "\u017f")
-}
-
-// lowerCaseBit makes a letter's two cases alike. That it does so to other pairs only lets more texts reach the matcher.
-const lowerCaseBit = 'a' - 'A'
-
-// neededBy returns the longest ASCII literal that it finds to be in every match, with lowerCaseBit set.
-func neededBy(re *syntax.Regexp) (needed []byte) {
-	switch re.Op {
-	case syntax.OpLiteral:
-		for i := 0; i < len(re.Rune) && re.Rune[i] < utf8.RuneSelf; i++ {
-			needed = append(needed, byte(re.Rune[i])|lowerCaseBit)
-		}
-	case syntax.OpConcat, syntax.OpCapture, syntax.OpPlus:
-		for _, sub := range re.Sub {
-			if literal := neededBy(sub); len(literal) > len(needed) {
-				needed = literal
-			}
-		}
-	}
-	return needed
+	return truthOf(found)
 }
 
 func (s *searcher) position(a *Arguments) any {
@@ -336,9 +191,11 @@ func (s *searcher) replace(a *Arguments) any {
 	}
 	groups := 0
 	template := replacementToken.ReplaceAllStringFunc(a.Text(2), func(token string) string {
-		if token[0] != '$' {
+		if token[0] == '\\' && utf8.RuneCountInString(token) > 2 {
+			a.Fail(sqlerr.Unsupported.New("Not supported in a replacement: %s; write the character itself", token))
+		} else if token[0] != '$' {
 			return strings.ReplaceAll(strings.TrimPrefix(token, `\`), "$", "$$")
-		} else if token == "$" || atoi(token[1:]) > s.compiled.NumSubexp() || s.compiled.NumSubexp() > 9 {
+		} else if token == "$" || atoi(token[1:]) > s.compiled.Groups() || s.compiled.Groups() > 9 {
 			a.Fail(errRegexpIndex.New("The replacement names a group that is not there, or one of more than nine"))
 		}
 		groups++
@@ -356,23 +213,11 @@ func (s *searcher) replace(a *Arguments) any {
 	} else if n == 0 {
 		out, done := []byte(before), 0
 		for match := range s.matches(a, text) {
-			out, done = s.compiled.ExpandString(append(out, text[done:match[0]]...), template, text, match), match[1]
+			out, done = s.compiled.Expand(append(out, text[done:match[0]]...), template, text, match), match[1]
 		}
 		return string(append(out, text[done:]...))
 	} else if match := s.occurrence(a, text, n); match != nil {
-		return before + text[:match[0]] + string(s.compiled.ExpandString(nil, template, text, match)) + text[match[1]:]
+		return before + text[:match[0]] + string(s.compiled.Expand(nil, template, text, match)) + text[match[1]:]
 	}
 	return before + text
-}
-
-// countSteps returns about how many instructions a pattern compiles to.
-func countSteps(re *syntax.Regexp) int64 {
-	steps := int64(1)
-	for _, sub := range re.Sub {
-		steps += countSteps(sub)
-	}
-	if re.Op == syntax.OpLiteral {
-		return int64(len(re.Rune))
-	}
-	return steps * int64(max(re.Min, re.Max, 1))
 }

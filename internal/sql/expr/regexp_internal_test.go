@@ -5,12 +5,14 @@ import (
 	"errors"
 	"iter"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/icu"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -32,10 +34,12 @@ func TestMatchesAreThoseOfOneWholeSearch(t *testing.T) {
 			if err := s.compile(a, pattern, flags); err != nil {
 				t.Fatal(pattern, err)
 			}
-			for _, text := range []string{"", "a", "aaa", "baab aa b", "a\naa\n\nb\n", "éaé\néb"} {
-				got, want := asInGo(s.matches(a, text)), s.compiled.FindAllStringSubmatchIndex(text, -1)
+			inGo := regexp.MustCompile("(?" + flags + "-s)" + pattern)
+			for _, text := range []string{"", "a", "aaa", "baab aa b", "a\naa\n\nb", "€a€\n€b"} { // on which ICU agrees with Go
+				got, want := asInGo(s.matches(a, text)), inGo.FindAllStringSubmatchIndex(text, -1)
 				long := s
-				long.steps = briefRegexpSteps + 1
+				long.compiled = new(*s.compiled)
+				long.compiled.Steps = icu.BriefSteps + 1
 				if gotLong := asInGo(long.matches(a, text)); !reflect.DeepEqual(got, want) || !reflect.DeepEqual(gotLong, want) {
 					t.Errorf("%q with flags %q in %q: got %v, and %v as a long search; want %v", pattern, flags, text, got, gotLong, want)
 				}
