@@ -70,6 +70,8 @@ func TestUnfitStoresFailTheRightCheck(t *testing.T) {
 		"unconditional":                {faults: simstore.Faults{IgnoreConditions: true}, check: "atomic create", err: objstore.ErrNotAtomic},
 		"racy":                         {faults: typical(func(f *simstore.Faults) { f.RacyCreates = true }), check: "atomic create", err: objstore.ErrNotAtomic},
 		"undeletable":                  {wrap: func(b objstore.Bucket) objstore.Bucket { return undeletable{b} }, check: "delete", err: objstore.ErrRejected},
+		"cuts large bodies":            {wrap: func(b objstore.Bucket) objstore.Bucket { return cutting{b} }, check: "large objects", err: errSpoiled},
+		"overwrites large objects":     {wrap: func(b objstore.Bucket) objstore.Bucket { return overwriting{b} }, check: "large objects", err: objstore.ErrNotAtomic},
 		"403 for 404":                  {faults: simstore.Faults{ForbidMissing: true}, check: "missing name", err: objstore.ErrRejected},
 		"stale, and in no order":       {faults: unordered, check: "listing order", err: objstore.ErrBadListing},
 		"one write a second to a name": {faults: simstore.Typical(), wrap: func(b objstore.Bucket) objstore.Bucket { return &nameLimited{Bucket: b} }, check: "delete"},
@@ -82,6 +84,22 @@ func TestUnfitStoresFailTheRightCheck(t *testing.T) {
 			t.Errorf("%s: ended with %+v: %v", name, last, err)
 		}
 	}
+}
+
+type cutting struct{ objstore.Bucket }
+
+func (b cutting) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, err := b.Bucket.Get(ctx, name, r)
+	return data[:min(len(data), 1<<20)], err
+}
+
+type overwriting struct{ objstore.Bucket }
+
+func (b overwriting) Create(ctx context.Context, name string, data []byte) error {
+	if len(data) > 1<<20 {
+		b.Delete(ctx, []string{name})
+	}
+	return b.Bucket.Create(ctx, name, data)
 }
 
 // nameLimited is the harshest reading of GCS's limit: even a create that would lose uses up its name's second.

@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,13 +83,27 @@ func (e *examination) timeReads(ctx context.Context) (string, error) {
 	return summary, err
 }
 
+var errSpoiled = errors.New("the store returned other bytes than it was given")
+
 func (e *examination) timeTransfers(ctx context.Context) (string, error) {
 	name, data, began := e.newName(), noise(largeBytes), time.Now()
 	if err := e.client.Create(ctx, name, data, nil); err != nil {
 		return "", err
 	}
 	written := time.Now()
-	_, err := e.client.Read(ctx, name, objstore.Range{}, nil)
-	return fmt.Sprintf("%s written in %v, read in %v", humanize.IBytes(largeBytes),
-		written.Sub(began).Round(time.Millisecond), time.Since(written).Round(time.Millisecond)), err
+	check := func(got []byte) error {
+		if !bytes.Equal(got, data) {
+			return errSpoiled
+		}
+		return nil
+	}
+	if _, err := e.client.Read(ctx, name, objstore.Range{}, check); err != nil {
+		return "", err
+	}
+	summary := fmt.Sprintf("%s written in %v, read in %v", humanize.IBytes(largeBytes),
+		written.Sub(began).Round(time.Millisecond), time.Since(written).Round(time.Millisecond))
+	if err := e.client.Create(ctx, name, data[1:], check); !errors.Is(err, objstore.ErrExists) { // the races were of a few bytes
+		return "", cmp.Or(err, objstore.ErrNotAtomic)
+	}
+	return summary, nil
 }
