@@ -103,17 +103,29 @@ func (b *binder) asTable(rel relation) relation {
 	}
 	var computed []plan.Assignment
 	for _, c := range rel.columns {
-		stored := *b.asColumn(&computed, c.Name, expr.Stored(c.Column))
+		value, rollsUp := expr.Stored(c.Column), rel.from != nil && rel.from.block.rollup != nil
+		if rollsUp {
+			value = b.rolledUp(value)
+		}
+		stored := *b.asColumn(&computed, c.Name, value)
 		if of, ok := stored.Of.(*expr.Column); ok { // the MIN or MAX of a column is stored as that column is
 			stored.Computed = of.Computed
-		} else if stored.Of == nil && types.IsYear(stored.T) { // and so is a window function's value
-			stored.Computed = false
+		} else if stored.Of == nil && types.IsYear(stored.T) { // and so is a window function's value, but no key of a ROLLUP
+			stored.Computed = rollsUp
 		}
 		stored.Materialized = true
 		c.Column = &stored
 	}
 	rel.node = project(rel.node, computed)
 	return rel
+}
+
+// rolledUp returns a value of a query WITH ROLLUP as MySQL keeps it, for a sort or in a derived table: an ENUM or a SET is only its text.
+func (b *binder) rolledUp(e expr.Expr) expr.Expr {
+	if !types.IsEnum(e.Type()) && !types.IsSet(e.Type()) {
+		return e
+	}
+	return must(b.build.Call("concat", e))
 }
 
 // isSimple reports whether a query only selects rows of its tables, and computes from each.

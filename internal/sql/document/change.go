@@ -64,6 +64,11 @@ func Remove(doc any, path Path) (any, error) {
 		return nil, sqlerr.PathIsRoot.New("The path expression '$' is not allowed in this context.")
 	}
 	parent, last := path.split()
+	if holders := parent.Values(doc); len(parent) > 0 && len(holders) == 1 && len(path.Values(doc)) == 1 {
+		if _, found := last.step(holders[0], false); !found { // [0] of what is no array is that value itself
+			return Remove(doc, parent)
+		}
+	}
 	return parent.rewrite(doc, true, func(v any) any {
 		if _, found := last.step(v, false); !found {
 			return v

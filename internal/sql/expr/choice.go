@@ -79,13 +79,23 @@ func (b *Builder) coalesce(candidates []Expr) (Expr, error) {
 }
 
 func (b *Builder) nullIf(args []Expr) (Expr, error) {
-	return share(args[0], func(first Expr) (Expr, error) {
+	build := func(first Expr) (Expr, error) {
 		same, err := b.Compare(Equal, first, args[1])
 		if err != nil {
 			return nil, err
 		}
 		return b.Case(nil, []Expr{same}, []Expr{Null, first})
-	})
+	}
+	// MySQL evaluates it twice, which shows if it has an effect. Nested, that would double the expression at each level.
+	if Volatile(args[0]) && !Contains(args[0], isChoice) {
+		return build(args[0])
+	}
+	return share(args[0], build)
+}
+
+func isChoice(e Expr) bool {
+	_, ok := e.(*choice)
+	return ok
 }
 
 func (b *Builder) choose(results []Expr) *choice {
