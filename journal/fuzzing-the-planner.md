@@ -135,18 +135,23 @@ But the patterns asked only what a case looked like. Any answer of ours to such 
 Each fault can be avoided without changing the right answer: drop the numbers that no year can equal, or make the column virtual. So MariaDB is now asked again in
 those words, and the case is excused only if it then gives exactly our answer. The four older excuses are still patterns.
 
-## The judge passes only the statements that it has seen
+## The judge passed only the statements that it had seen
 
-The passes to skip are drawn with the same dice as the statements, so adding `index-ranking` changed the statements of every seed. Seven of about 65 seeds then failed. We first blamed two spatial functions, wrongly.
-That pass is now left out of the draw, as no statement has a `MATCH`. That restores the old statements, and does nothing about these disagreements, which new seeds will meet.
+The passes to skip were drawn with the same dice as the statements, so adding `index-ranking` changed the statements of every seed, and some then failed. We first blamed two spatial functions, wrongly,
+and then left the pass out of the draw so that the old statements came back. A review called that what it was, a loosened test. With the pass back, 14 of 120 seeds failed.
 
-| shrunken case | Varve | MySQL 8.4 |
-|---|---|---|
-| A NULL, or a row of NULLs, `NOT IN` an empty `INTERSECT` (two seeds) | true | not true |
-| A date `NOT IN` (a NULL `EXCEPT` a NULL) | true | not true |
-| `DELETE ... ORDER BY` a column of JSON arrays, with `LIMIT` | sorts by their contents | does not |
-| `SELECT DISTINCT` of a window's `MAX` of one JSON constant | one row | two |
-| A correlated subquery that uses the `COUNT(DISTINCT)` of no rows | its value | NULL |
-| `y IN (1)` on a derived `ROLLUP` of the `YEAR` 2001 | a row | none |
+The patterns in `knownFaults` were no better. Of 13 cases that were excused as "a correlated subquery beside an aggregate of no rows", at least three had another cause.
 
-By our reading of SQL, Varve is right in all but the last, which is not settled. The judge knows only the row of NULLs.
+Now each shape has its own dice, so a change disturbs few statements, and no pattern excuses anything. MySQL must give our very answer to the same statement in other words, or warn that it has not sorted,
+or be outvoted. Failing that, `faults` must name the one statement and our answer to it. Each fault is a fixed case, with a query that shows MySQL contradicting itself.
+An error that only one side has must come from a part of the statement that fails on both.
+
+| the stricter judge found | verdict |
+|---|---|
+| A `YEAR` or an `ENUM` that has been rolled up is a plain number or text | [Ours](bugs/rolled-up-keys-and-four-small-answers.md) |
+| `ORDER BY id` prefers a selected `b.id AS x` to the column that a natural join has merged | Ours |
+| An `INTERSECT` that finds a NULL in a `NOT NULL` column, `EXISTS` with `DISTINCT` and `OFFSET`, and the others in `faults` | MySQL's |
+| A refusal (1235) of `NULLIF` of an `ENUM` as a number, which only one plan reached | No wrong answer |
+
+The plain comparison, `TestSameAnswers`, had blamed MySQL without evidence. 13 of seeds 13 to 112 failed, for four reasons: `IN` lists of mixed signs, `NOT BETWEEN` with a NULL, a key that rounds a fraction of a second, and
+`INSERT()` counting bytes. In each, MySQL gives our answer once the operator is spelled out. That is now asked, and those seeds always run.

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -23,7 +22,14 @@ func TestSameAnswers(t *testing.T) {
 	if testing.Short() {
 		count = min(count, 3)
 	}
+	var all []uint64
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		all = append(all, seed)
+	}
+	if judge != "" && !testing.Short() { // each of these has failed
+		all = append(all, 13, 26, 30, 33, 37, 44, 52, 53, 67, 85, 92, 95, 105, 108, 112)
+	}
+	for _, seed := range slices.Compact(slices.Sorted(slices.Values(all))) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			newTrial(t, seed, judge).run()
@@ -35,11 +41,12 @@ func TestSameAnswers(t *testing.T) {
 type trial struct {
 	t *testing.T
 	generator
-	bucket  objstore.Bucket
-	varve   *varve
-	ours    []*client
-	all     []*client
-	changes []string // all but the queries so far
+	bucket        objstore.Bucket
+	varve         *varve
+	ours          []*client
+	all           []*client
+	changes       []string // all but the queries so far
+	inTransaction bool
 
 	// These have databases of their own, since a placeholder need not mean what a literal does. They are nil without MySQL.
 	driven preparers
@@ -132,8 +139,14 @@ func (r *trial) check(statements ...statement) {
 		r.checkDriven(s)
 		clients := r.all
 		answers, same := make([]answer, len(clients)), true
+		r.inTransaction = s.text == "begin" || r.inTransaction && s.text != "commit" && s.text != "rollback"
 		for i, c := range clients {
-			answers[i] = c.run(r.t.Context(), s)
+			run := func(s statement) answer { return c.run(r.t.Context(), s) }
+			if slices.Contains(r.ours, c) {
+				answers[i] = run(s)
+			} else {
+				answers[i] = r.crossExamine(run, s, func(a answer) bool { return a.text == answers[0].text })
+			}
 			same = same && answers[i].text == answers[0].text
 		}
 		if !s.isQuery {
@@ -156,19 +169,17 @@ func (r *trial) check(statements ...statement) {
 	}
 }
 
-// listsTimes finds a bug of MySQL's: a TIME that equals a placeholder is not IN a list that has it.
-var listsTimes = regexp.MustCompile(`\btime_\d+ (not )?in \(«`)
-
 // checkDriven runs a statement as the seed's driver would send it. As ever, MySQL has no indexes.
 func (r *trial) checkDriven(s statement) {
-	if listsTimes.MatchString(s.text) {
-		s.text = unmark.Replace(s.text)
-	}
 	if r.driven.ours == nil {
 		return
-	} else if s.isIndex {
-		r.driven.ours.run(r.driver, s)
-	} else if got, want := r.driven.run(r.driver, s); withoutZeros(got.text) != withoutZeros(want.text) {
+	}
+	got := r.driven.ours.run(r.driver, s)
+	if s.isIndex {
+		return
+	}
+	agrees := func(a answer) bool { return withoutZeros(got.text) == withoutZeros(a.text) }
+	if want := r.crossExamine(func(s statement) answer { return r.driven.theirs.run(r.driver, s).answer }, s, agrees); !agrees(want) {
 		r.t.Fatalf("DIFFERENT by %s: %s\n   varve: %s (%v)\n   mysql: %s (%v)", r.driver.name, s.text, got.text, got.err, want.text, want.err)
 	}
 }

@@ -10,8 +10,8 @@
 // A placeholder has the type of its context, so it need not mean what a literal does. The statements
 // therefore also go to Varve and MySQL prepared, in each of the ways in which drivers send a value.
 //
-// A failure prints its seed and the statements that led to it. Nobody votes here, as in the fuzzer, so beyond the usual
-// seeds about one in four meets a bug of MySQL's own. To run more:
+// If only MySQL differs, it is asked again in other words, and must then give Varve's answer.
+// A failure prints its seed and the statements that led to it. To run more seeds:
 //
 //	go test -tags gms_pure_go ./internal/lab/differential -args -first 1000 -seeds 500
 package differential

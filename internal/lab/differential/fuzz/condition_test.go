@@ -4,10 +4,14 @@ const comparators = "=|=|=|=|<>|<|<=|>|>=|<=>"
 
 // byDefinition knows nodes by these texts.
 const (
-	betweenText = "($ $between $ and $)"
-	inText      = "($ $in ($))"
-	rowInText   = "(($) $in ($))"
-	rowsText    = "(($) $ $)"
+	betweenText    = "($ $between $ and $)"
+	inText         = "($ $in ($))"
+	pairInText     = "(($, $) $in ($))"
+	quantifiedText = "($ $ $ ($))"
+	scalarText     = "( $)" // the space tells it from other parentheses
+	existsText     = "($exists ($))"
+	rowInText      = "(($) $in ($))"
+	rowsText       = "(($) $ $)"
 )
 
 // condition returns a test in parentheses.
@@ -128,7 +132,7 @@ func (g *generator) subquery(s *scope, kinds []kind, depth int, use usage) *node
 }
 
 func (g *generator) scalarSubquery(s *scope, k kind, depth int) *node {
-	return sqlf("($)", g.subquery(s, []kind{k}, depth, oneRow))
+	return sqlf(scalarText, g.subquery(s, []kind{k}, depth, oneRow))
 }
 
 func (g *generator) subqueryTest(s *scope, depth int) *node {
@@ -140,12 +144,12 @@ func (g *generator) subqueryTest(s *scope, depth int) *node {
 	}
 	switch g.IntN(10) {
 	case 0, 1, 2:
-		return sqlf("($exists ($))", not, g.subquery(s, g.kinds(), depth, nested))
+		return sqlf(existsText, not, g.subquery(s, g.kinds(), depth, nested))
 	case 3, 4, 5:
 		return sqlf("($ $in ($))", v.copy(), not, g.subquery(s, []kind{g.comparable(v)}, depth, unlimited))
 	case 6:
 		w := g.anyValue(s)
-		return sqlf("(($, $) $in ($))", v.copy(), w.copy(), not, g.subquery(s, []kind{v.kind, w.kind}, depth, unlimited))
+		return sqlf(pairInText, v.copy(), w.copy(), not, g.subquery(s, []kind{v.kind, w.kind}, depth, unlimited))
 	case 7:
 		return quantified(v.copy(), g.word("=|<>|<|<=|>|>="), g.word("any|all"), g.subquery(s, []kind{v.kind}, depth, unlimited))
 	case 8:

@@ -62,7 +62,7 @@ func TestRandomStatements(t *testing.T) {
 				seed := *firstSeed + n - 1
 				t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 					r := &trial{servers: startServers(t, others, seed%coldSeeds == 0), tally: total, dice: dice{rand.New(rand.NewPCG(seed, 0))}}
-					r.run()
+					r.run(seed)
 				})
 			}
 		})
@@ -79,12 +79,16 @@ type trial struct {
 	db *schema
 }
 
-func (r *trial) run() {
+// run gives each shape dice of its own. Otherwise a new pass, function or answer would change all the seed's later statements.
+func (r *trial) run(seed uint64) {
 	r.db = newSchema(r.dice)
 	r.must(r.load(r.db, r.mySQL != nil))
 	for shape := 0; shape < shapesPerSeed && !r.enough(); shape++ {
-		st := r.fruitfulStatement()
+		r.Rand = rand.New(rand.NewPCG(seed, uint64(2*shape+1)))
 		ways := []way{{name: "optimized", ask: r.plain.ask}, r.preparing(), r.skipping(r.somePasses()), r.spilling(int64(100 << r.IntN(7)))}
+		r.Rand = rand.New(rand.NewPCG(seed, uint64(2*shape+2)))
+		commits := r.oneIn(2)
+		st := r.fruitfulStatement()
 		r.add("shapes")
 		sound := true
 		for draw := 0; draw < drawsPerShape && sound; draw++ {
@@ -93,7 +97,7 @@ func (r *trial) run() {
 			}
 			sound = r.check(st, ways)
 		}
-		if sound && len(st.written()) == 1 && r.oneIn(2) {
+		if sound && len(st.written()) == 1 && commits {
 			r.commit(st)
 		}
 	}
@@ -134,7 +138,6 @@ func (r *trial) commit(st statement) {
 
 func (r *trial) somePasses() []string {
 	names := each(optimize.Passes, func(p optimize.Pass) string { return p.Name })
-	names = filter(names, func(name string) bool { return name != "index-ranking" }) // no statement has a MATCH
 	if r.oneIn(3) {
 		return some(r.dice, r.between(1, len(names)/2), names)
 	}
@@ -164,8 +167,8 @@ func (r *trial) check(st statement, ways []way) bool {
 		switch got := w.ask(st); {
 		case got.equals(want) && !isFault(got):
 			r.add("%s: same", w.name)
-		case dependsOnPlan(got, want):
-			r.add("%s: excused, as error %d depends on which rows are evaluated", w.name, max(got.code(), want.code()))
+		case r.evaluatesOtherwise(r.db, st, got, want):
+			r.add("%s: error %d is of a part that only one plan has evaluated", w.name, max(got.code(), want.code()))
 		default:
 			return r.fail(st, w, func(st statement) bool {
 				a, b := w.ask(st), r.referenceFor(w, st)
@@ -180,18 +183,20 @@ func isFault(a answer) bool {
 	return a.code() < 0 || a.code() == 1105 || a.code() == 1815 || a.code() >= 50000
 }
 
-// valueErrors are raised by an expression for some values: one that is out of range, a bad argument, a bad pattern or path.
-var valueErrors = []int{1690, 1210, 1411, 1525, 3020, 3141, 3143, 3144, 3146, 3154, 3158, 3513, 3685, 3686, 3854}
-
-// dependsOnPlan reports whether two answers differ only in that one plan has evaluated something that the other had no need to.
-func dependsOnPlan(a, b answer) bool {
-	return (a.err == nil || slices.Contains(valueErrors, a.code())) && (b.err == nil || slices.Contains(valueErrors, b.code())) && a.code() != b.code()
+// evaluatesOtherwise reports whether two plans differ only in that one has evaluated something that the other had no need to.
+func (r *trial) evaluatesOtherwise(db *schema, st statement, a, b answer) bool {
+	explained := func(a answer) bool { return a.err == nil || bothRaise(r.unoptimized.ask, r.plain.ask, db, st, a) }
+	return a.code() != b.code() && explained(a) && explained(b)
 }
 
 // fail shrinks a case that still fails, reports it, and puts the database back.
 func (r *trial) fail(st statement, w way, fails func(statement) bool) bool {
 	db := r.shrink(st, false, fails)
-	r.report(db, st, w)
+	if r.evaluatesOtherwise(db, st, w.ask(st), r.referenceFor(w, st)) {
+		r.add("%s: once shrunken, the error is of a part that only one plan has evaluated", w.name)
+	} else {
+		r.report(db, st, w)
+	}
 	r.must(r.load(r.db, r.mySQL != nil))
 	return false
 }

@@ -139,7 +139,7 @@ func quantified(left *node, comparator, quantifier string, subquery *node) *node
 	if quantifier == "all" {
 		decisive, otherwise = 0, 1
 	}
-	return sqlf("($ $ $ ($))", left, comparator, quantifier, subquery).inSQLite(
+	return sqlf(quantifiedText, left, comparator, quantifier, subquery).inSQLite(
 		"(with q(c) as ($) select case when max(t = $) then $ when max(t is null) then null else $ end from (select $ $ c as t from q))",
 		subquery, decisive, decisive, otherwise, left, comparator)
 }
@@ -148,6 +148,7 @@ func quantified(left *node, comparator, quantifier string, subquery *node) *node
 func combined(left *query, operator string, right *query) *query {
 	q := &query{node: sqlf("$ $ $", left.node, operator, right.node).or(left.node, right.node), columns: left.columns}
 	names := strings.Join(each(q.columns, func(c value) string { return c.name }), ", ")
+	q.names = names
 	numbered := ""
 	if plain, counts := strings.CutSuffix(operator, " all"); counts && plain != "union" {
 		operator, numbered = plain, ", row_number() over (partition by "+names+")"

@@ -16,6 +16,7 @@ type node struct {
 	simpler []*node                 // what the shrinker may put in its place
 	draw    func(*rand.Rand) string // for a constant, which may be drawn again
 	foreign string                  // why MariaDB cannot be asked about it, if it cannot
+	names   string                  // of the columns of a set operation
 	sqlite  func() string           // spells it for SQLite, if the same words will not do
 }
 

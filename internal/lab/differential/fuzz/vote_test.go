@@ -1,60 +1,156 @@
 package fuzz
 
 import (
+	"cmp"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
-// checkWithMySQL reports whether the statement can be run again. If MySQL differs then we are wrong, unless it
-// contradicts itself, or MariaDB and SQLite outvote it, or the shrunken case has one of its known faults.
+// beyondMySQL are the errors that say nothing of a statement's values. Varve may then answer.
+var beyondMySQL = map[int]string{
+	-1: "has crashed", 3024: "has run out of time", 1022: "has failed in a temporary table of its own",
+	1054: "does not see an outer column or an alias there", 1247: "takes no alias of an aggregate there",
+	1064: "has no such syntax", 1235: "does not support it", 1305: "has no such function",
+	1093: "lets no write read its table", 1443: "lets no write read its table through a view",
+}
+
+// checkWithMySQL reports whether the statement can be run again. If MySQL differs then we are wrong, unless there is evidence about this very case.
 func (r *trial) checkWithMySQL(st statement, ours answer) bool {
 	theirs := r.mySQL.ask(st)
-	switch {
-	case theirs.equals(ours):
-		r.add("MySQL: same")
-		return true
-	case theirs.err != nil && (ours.err != nil || theirs.code() != 1062):
-		r.add("MySQL: has no answer, but error %d", theirs.code())
-		return true // even after a crash or a timeout, or a busy machine would change what the seed draws next
-	case dependsOnPlan(theirs, ours):
-		r.add("MySQL: excused, as error %d depends on which rows are evaluated", ours.code())
+	if why := r.settle(r.db, st, ours, theirs); why != "" {
+		r.add("MySQL: %s", why)
 		return true
 	}
-	if how := r.mySQL.contradictsItself(st, ours); how != "" {
-		r.add("MySQL: same, but only %s", how)
-		return true
+	name := caseName(st, ours)
+	if why := faultOf(name); why != "" {
+		r.add("MySQL: case %s, in which %s", name, why)
+		return false
 	}
 	db := r.shrink(st, true, func(st statement) bool {
 		a, b := r.unoptimized.ask(st), r.mySQL.ask(st)
 		return !a.equals(b) && a.code() == ours.code() && b.code() == theirs.code() && r.mySQL.contradictsItself(st, a) == ""
 	})
 	ours = r.unoptimized.ask(st)
+	why := cmp.Or(r.settle(db, st, ours, r.mySQL.ask(st)), r.mySQL.disownsItsOrder(st, ours, true), r.mySQL.contradictsItselfIn(db, st, ours))
 	mariaDB, sqlite := r.secondOpinions(db, st)
-	if why := excuse(db, st, ours, r.mySQL.ask(st), mariaDB, sqlite); why != "" {
-		r.add("MySQL: excused, as %s", why)
+	if why == "" && mariaDB.equals(ours) && sqlite.seconds(ours) {
+		why = "outvoted by MariaDB and SQLite"
+	}
+	if why != "" {
+		r.add("MySQL: once shrunken, %s", why)
 		if *showExcused {
-			r.t.Logf("excused, as %s\n%s;\n%v;\nours: %v\nMySQL: %v", why, strings.Join(db.script(false), ";\n"), st.node, ours, r.mySQL.ask(st))
+			r.t.Logf("%s\n%s;\n%v;\nours: %v\nMySQL: %v", why, strings.Join(db.script(false), ";\n"), st.node, ours, r.mySQL.ask(st))
 		}
 	} else {
-		r.report(db, st, way{name: "MySQL", ask: r.mySQL.ask})
+		r.report(db, st, way{name: "MySQL", detail: "case " + name, ask: r.mySQL.ask})
 		r.t.Logf("MariaDB: %v\nSQLite: %v", mariaDB, sqlite)
 	}
 	r.must(r.load(r.db, true))
 	return false
 }
 
+// settle says why MySQL's answer does not speak against ours, or returns "".
+func (r *trial) settle(db *schema, st statement, ours, theirs answer) string {
+	switch {
+	case theirs.equals(ours):
+		return "same"
+	case theirs.err != nil && ours.err != nil:
+		return "fails too, with another error"
+	case beyondMySQL[theirs.code()] != "":
+		return beyondMySQL[theirs.code()]
+	case theirs.code() == 1052 && qualifiedInHaving.MatchString(theirs.err.Error()):
+		return "finds a qualified column ambiguous in HAVING if it is selected twice"
+	case bothRaise(r.mySQL.ask, r.unoptimized.ask, db, st, theirs), bothRaise(r.unoptimized.ask, r.mySQL.ask, db, st, ours):
+		return fmt.Sprintf("both have error %d for a part that only one has evaluated", max(ours.code(), theirs.code()))
+	}
+	return cmp.Or(r.mySQL.contradictsItself(st, ours), r.mySQL.disownsItsOrder(st, ours, false))
+}
+
+var restatements = []struct {
+	how   string
+	spell func(*node) string
+}{
+	{"without its optimisations", (*node).String},
+	{"with operators spelled out as SQL defines them", (*node).byDefinition},
+	{"with subqueries and ENUMs kept from its rewrites", (*node).insulated},
+}
+
 // contradictsItself says how to ask, for a control that has differed to give our answer after all. It returns "" if it never does.
 func (c *control) contradictsItself(st statement, ours answer) string {
-	defined := st.byDefinition()
-	switch {
-	case c.askNaively(st).equals(ours):
-		return "without its optimisations"
-	case defined.String() != st.String() && (c.ask(defined).equals(ours) || c.askNaively(defined).equals(ours)):
-		return "with operators spelled out as SQL defines them"
+	for _, r := range restatements {
+		if other := st.restated(r.spell); c.askNaively(other).equals(ours) || other.String() != st.String() && c.ask(other).equals(ours) {
+			return "same, but only " + r.how
+		}
 	}
 	return ""
+}
+
+// contradictsItselfIn is contradictsItself with the views restated too, and for a query without the keys that MySQL might use.
+func (c *control) contradictsItselfIn(db *schema, st statement, ours answer) string {
+	stored := map[string][][]string{} // the keys have kept some rows out
+	for _, t := range db.tables {
+		stored[t.name], _ = c.usual.fields("select " + namesOf(t.stored()) + " from " + t.name)
+	}
+	defer c.load(db)
+	for _, r := range restatements {
+		other := &schema{tables: db.tables, views: each(db.views, func(v view) view { return view{v.name, &query{node: verbatim(r.spell(v.node))}} })}
+		if st.targets == nil {
+			other.tables = each(db.tables, func(t *table) *table { return &table{name: t.name, columns: t.columns, rows: stored[t.name]} })
+		}
+		if c.load(other) == nil && c.contradictsItself(st, ours) != "" {
+			return "same, but only without keys, and its views " + r.how
+		}
+	}
+	return ""
+}
+
+// disownsItsOrder is for the warning that MySQL does not sort arrays and objects. Its rows must still be ours, unless the order picks those of a shrunken case.
+func (c *control) disownsItsOrder(st statement, ours answer, shrunken bool) string {
+	c.usual.exec("begin", st.String())
+	warnings := c.usual.query(false, "show warnings")
+	c.usual.exec("rollback")
+	theirs, text := c.ask(st), st.String()+strings.Join(each(c.loaded.views, view.String), "")
+	sameRows := slices.Equal(slices.Sorted(slices.Values(ours.rows)), slices.Sorted(slices.Values(theirs.rows)))
+	if ours.err == nil && strings.Contains(strings.Join(warnings.rows, ""), "sorting of non-scalar JSON") && (sameRows || shrunken && mentions(text, "(limit|over)")) {
+		return "warns that it has not sorted JSON arrays or objects"
+	}
+	return ""
+}
+
+var (
+	aliasUsed         = regexp.MustCompile(`\b([at]\d+)\.`)
+	qualifiedInHaving = regexp.MustCompile(`'\w+\.\w+' in having clause`)
+	callsOrTests      = regexp.MustCompile(`^\w*\(`)
+)
+
+// bothRaise reports whether the error that one side has for a statement comes from a part of
+// it for which the second side fails too, once it must evaluate that for each row of its tables.
+func bothRaise(first, second func(statement) answer, db *schema, st statement, other answer) (found bool) {
+	if other.err == nil || isFault(other) || beyondMySQL[other.code()] != "" {
+		return false
+	}
+	roots := append(each(db.views, func(v view) *node { return v.node }), st.node)
+	for _, root := range roots {
+		whole := root.String()
+		root.walk(func(n *node) {
+			part := n.String()
+			if found || !callsOrTests.MatchString(part) || strings.Contains(part, "select ") {
+				return
+			}
+			from := []string{"(select 1) one"}
+			for _, used := range aliasUsed.FindAllStringSubmatch(part, -1) {
+				if source := cmp.Or(regexp.MustCompile(`\b[tv]\d+ `+used[1]+`\b`).FindString(whole), used[1]); !slices.Contains(from, source) {
+					from = append(from, source)
+				}
+			}
+			alone := statement{node: verbatim("select " + part + " from " + strings.Join(from, ", ") + " limit 100000")}
+			found = first(alone).code() == other.code() && second(alone).err != nil
+		})
+	}
+	return found
 }
 
 func (r *trial) secondOpinions(db *schema, st statement) (mariaDB, sqlite answer) {
@@ -62,44 +158,6 @@ func (r *trial) secondOpinions(db *schema, st statement) (mariaDB, sqlite answer
 		mariaDB = r.mariaDB.askNaively(st)
 	}
 	return mariaDB, askSQLite(db, st)
-}
-
-var sortsArrays = regexp.MustCompile(`json_array\(.* order by `)
-
-// excuse returns why MySQL is no guide to a shrunken case, or "".
-func excuse(db *schema, st statement, ours, mySQL, mariaDB, sqlite answer) string {
-	if mariaDB.equals(ours) && sqlite.seconds(ours) {
-		return "MariaDB and SQLite both agree with us"
-	}
-	if sortsArrays.MatchString(st.String()) && slices.Equal(slices.Sorted(slices.Values(ours.rows)), slices.Sorted(slices.Values(mySQL.rows))) {
-		return "MySQL has the same rows, and does not sort JSON arrays by their contents"
-	}
-	script := strings.Join(db.script(false), ";") + ";" + st.String()
-	seconded := mariaDB.equals(ours) || sqlite.seconds(ours)
-	for _, known := range knownFaults {
-		if regexp.MustCompile(known.pattern).MatchString(script) && (seconded || known.alone && sqlite.err != nil) {
-			return known.why
-		}
-	}
-	return ""
-}
-
-// knownFaults are where MySQL 8.4 departs from SQL, or has no one answer. A pattern is only a guess at the cause of a
-// disagreement, so it excuses nothing unless MariaDB or SQLite agrees with us.
-var knownFaults = []struct {
-	why, pattern string
-	alone        bool // MariaDB has the fault too, and SQLite may refuse the statement
-}{
-	{why: "MySQL's MIN or MAX of an ENUM goes by its text or by its number, as the plan has it", pattern: `(enum|set)\('.*(min|max)\((distinct )?\w+\.s\d\)`},
-	{why: "MySQL does not sort JSON arrays and objects by their contents", pattern: `values .*'[\[{].*\.j1\b.* order by `},
-	{why: "MySQL loses a row that an outer join pads, if it is compared with a subquery's row", pattern: `(left|right) join .*\(\(\w+\.\w+, \w+\.\w+\) (<|<>|>=) \(select `},
-	{why: "MySQL does not find a row of NULLs to be NOT IN an empty INTERSECT", pattern: `null.*\(\(\w+\.\w+, \w+\.\w+\) not in \(select [^()]* intersect `},
-	{why: "MySQL keeps a correlated COUNT(DISTINCT) that HAVING has rejected", pattern: `\(select count\(distinct .* having `},
-	{why: "MySQL drops the totals of a ROLLUP over a derived table of one row", pattern: `from \(select (count|sum|min|max)\(.* with rollup`},
-	{why: "MySQL swaps the columns of a RIGHT JOIN that is joined again with USING", pattern: `select \* from .* right join .* using `},
-	{why: "MySQL's JSON_VALID is NULL for NULL, but 0 for a column of numbers that holds it", pattern: `json_valid\(`},
-	{why: "MySQL compares a string with a TIME column as a time, but with a computed TIME as text", pattern: `t1 time\(2\).*[( ]'-?\d\d:\d\d:\d\d'\)`},
-	{why: "MySQL makes a correlated subquery NULL beside an aggregate of no rows", pattern: `select .*\(select .* where .*\b(min|max|sum|count)\(a\d+\.`, alone: true},
 }
 
 // A contradiction must excuse our answer to a case that has it, and no other answer.
