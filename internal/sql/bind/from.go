@@ -128,6 +128,12 @@ func (b *binder) rolledUp(e expr.Expr) expr.Expr {
 	return must(b.build.Call("concat", e))
 }
 
+func (b *binder) rollUpOrder(order []plan.SortKey) {
+	for i := range order {
+		order[i].Value = b.rolledUp(order[i].Value)
+	}
+}
+
 // isSimple reports whether a query only selects rows of its tables, and computes from each.
 func isSimple(rel relation) bool {
 	if rel.from == nil || len(rel.from.visible.sources) == 0 || rel.limit != nil || plan.Volatile(rel.node) {

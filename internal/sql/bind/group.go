@@ -331,9 +331,7 @@ func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []pla
 	}
 	if q.rollup != nil {
 		node.Rollup = q.rollup.ID
-		for i := range order {
-			order[i].Value = b.rolledUp(order[i].Value)
-		}
+		b.rollUpOrder(order)
 		for _, it := range q.items {
 			it.Null = it.Null || plan.Reads(it.value).Meets(plan.SetOf(node.Input.Outputs()...))
 		}

@@ -404,7 +404,7 @@ func (b *binder) orderKey(s *scope, ast sqlparser.Expr) expr.Expr {
 		return expr.Stored(q.items[i].Column)
 	}
 	if name, ok := unwrap(ast).(*sqlparser.ColName); ok && name.Qualifier.IsEmpty() && b.localVariable(s, name) == nil {
-		if it := q.itemNamed(name); it != nil && (name.Name.EqualString(it.name) || s.visible.find(name, inOrderBy) == nil) {
+		if it := q.itemNamed(name); it != nil {
 			return expr.Stored(it.Column)
 		}
 	}

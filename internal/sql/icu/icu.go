@@ -127,11 +127,13 @@ func (s Search) Find(ctx context.Context, at int) (match []int, err error) {
 
 func (s Search) findPlainly(ctx context.Context, re *regexp.Regexp, at int) (match []int, _ error) {
 	s.text = s.text[at:]
-	if prefix, _ := re.LiteralPrefix(); s.isBrief() {
+	prefix, _ := re.LiteralPrefix()
+	if s.isBrief() {
 		match = re.FindStringSubmatchIndex(s.text)
 	} else if strings.Contains(s.text, prefix) { // which the matcher looks for only in a string
 		text := &interruptibleText{ctx: ctx, rest: s.text}
-		if match = re.FindReaderSubmatchIndex(text); text.err != nil {
+		match = re.FindReaderSubmatchIndex(text)
+		if text.err != nil {
 			return nil, text.err
 		}
 	}

@@ -39,7 +39,8 @@ var token = regexp.MustCompile(`(?s)\\Q.*?(?:\\E|$)|\\[pPx]\{[^}]*\}|\\x[[:xdigi
 func (t *translator) parse(source string) (_ *syntax.Regexp, err error) {
 	for rest := source; rest != "" && err == nil; {
 		next := token.FindString(rest)
-		if rest = rest[len(next):]; next[0] == '[' && !strings.HasSuffix(next, ":]") {
+		rest = rest[len(next):]
+		if next[0] == '[' && !strings.HasSuffix(next, ":]") {
 			rest, err = t.set(next, rest)
 		} else {
 			err = t.translate(next)
