@@ -8,4 +8,5 @@
 - **Tests.** `TestAViewKeepsItsMeaningWhenItsTablesGainColumns` has 28 queries, new and old, under four ways of changing a table. `TestAnEarlierViewKeepsItsMeaningWhenAViewUnderItIsReplaced`.
 - **Cost.** Those statements scan the catalog once. `SHOW CREATE VIEW` shows the qualified text, as MySQL's does. A view has one more optional field, which 0.3.0 ignores.
 - **Wrong guess.** I began by having `varve upgrade` rewrite old views. That comes too late for DDL during a roll, misses restores to earlier times, and fails on a read-only database.
+- **A bug in the fix**, found by CI's promise check. The scan for old views committed its own transaction, which waited out a whole outage, whatever `varve_store_timeout` said. It is now aborted. `TestChangesOfNamesAndAccountsObeyTheStoreTimeout` shows it.
 - **Not covered.** An alias that is used inside a larger expression of `ORDER BY` or `GROUP BY`, or in a subquery, stays a bare name, as in MySQL's own stored text. DDL that an owner of 0.3.0 runs during a roll has that release's fault.

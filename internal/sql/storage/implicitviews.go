@@ -21,14 +21,13 @@ func (d *Database) ImplicitViews(ctx *sql.Context, reading string) (views []cata
 		return nil, err
 	}
 	var names []string
-	_, err = statement.RunChild(ctx, func(tx *txn.Txn) error {
-		names = nil
-		return each(tx.Scan(ctx, catalog.Entries, kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
-			if e, err := d.cachedEntry(key, stored); err == nil && isImplicit(e.View, reading) { // another table's fault stops no statement
-				names = append(names, e.View.Name)
-			}
-			return nil
-		})
+	tx := statement.BeginChild()
+	defer tx.Abort() // the statement confirms its own reads, within its own time limit
+	err = each(tx.Scan(ctx, catalog.Entries, kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
+		if e, err := d.cachedEntry(key, stored); err == nil && isImplicit(e.View, reading) { // another table's fault stops no statement
+			names = append(names, e.View.Name)
+		}
+		return nil
 	})
 	for i := 0; i < len(names) && err == nil; i++ {
 		var view *catalog.View

@@ -119,13 +119,16 @@ func TestAClearRemovesPagesThatWereNotWaitedFor(t *testing.T) {
 }
 
 func TestChangesOfNamesAndAccountsObeyTheStoreTimeout(t *testing.T) {
-	for _, statement := range []string{"create database e", "drop database d", "create user u", "alter database d read only = 1"} {
+	for _, statement := range []string{
+		"create database e", "drop database d", "create user u", "alter database d read only = 1",
+		"alter table t rename column id to n", "rename table t to u", "drop table t",
+	} {
 		for _, outageFor := range []time.Duration{0, 5 * time.Second} { // the system database's lease holds, or has lapsed
 			synctest.Test(t, func(t *testing.T) {
 				store := simstore.New(simstore.NewMemory(), 1)
 				t.Cleanup(store.Close)
 				c := newFixtureOn(t, store.Bucket("node")).connect()
-				c.exec("set varve_store_timeout = 2")
+				c.exec("create table t (id int)", "set varve_store_timeout = 2")
 				store.SetOutage("node", simstore.Refuse)
 				lifted := time.AfterFunc(time.Hour, func() { store.SetOutage("node", "") })
 				defer lifted.Reset(0)
