@@ -68,3 +68,8 @@ func TestACallThatReturnsRowsCountsThoseAffected(t *testing.T) {
 		t.Errorf("%d rows were affected, want 2", n)
 	}
 }
+
+func TestARecursionFromAPlaceholderHasRoomToGrow(t *testing.T) {
+	newRig(t, wire.Config{}).dial("root@/d").expect("(401)",
+		"with recursive r (n, path) as (select 1, ? union all select n + 1, concat(path, repeat('x', 100)) from r where n < 5) select max(length(path)) from r", "a")
+}
