@@ -96,6 +96,7 @@ func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr
 	if named := e.namingCharacterSet(text, bound); named != text {
 		text = print(must(bind.ParseExpression(named)), spell)
 	}
+	text = withPlainStrings(text)
 	if again, err := bind.ParseExpression(text); err != nil || print(again, spell) != text {
 		refuse("%s '%s' is not supported, as it cannot be stored", u.what, owner)
 	}

@@ -52,7 +52,7 @@ func (o *object) createTable() (string, error) {
 		lines = append(lines, foreignKeyDefinition(key))
 	}
 	for _, check := range checksInOrder(def) {
-		lines = append(lines, words("CONSTRAINT", quoteName(check.Name), "CHECK ("+enclosed(check.Expression)+")",
+		lines = append(lines, words("CONSTRAINT", quoteName(check.Name), "CHECK ("+enclosed(parse.WithIntroducers(check.Expression))+")",
 			choose(check.Enforced, "", "/*!80016 NOT ENFORCED */")))
 	}
 	return words("CREATE", choose(o.isTemporary(), "TEMPORARY", ""), "TABLE", quoteName(o.name), "(\n  "+strings.Join(lines, ",\n  ")+"\n)", "ENGINE=InnoDB",
@@ -78,7 +78,7 @@ func (c column) definition(ctx *sql.Context, ofTable sql.CollationID) (string, e
 	return words(quoteName(c.Name), c.declaration(),
 		choose(differs, "CHARACTER SET "+collation.CharacterSet().Name(), ""),
 		choose(differs || c.isText() && collation != collation.CharacterSet().DefaultCollation(), "COLLATE "+collation.Name(), ""),
-		choose(c.Generated != "", "GENERATED ALWAYS AS "+enclosed(c.Generated)+choose(c.Virtual, " VIRTUAL", " STORED"), ""),
+		choose(c.Generated != "", "GENERATED ALWAYS AS "+enclosed(parse.WithIntroducers(c.Generated))+choose(c.Virtual, " VIRTUAL", " STORED"), ""),
 		choose(c.Nullable, choose(c.t.Type() == sqltypes.Timestamp, "NULL", ""), "NOT NULL"),
 		srid,
 		choose(declaredDefault != "", "DEFAULT "+declaredDefault, ""),
@@ -94,7 +94,7 @@ func (c column) declaredDefault(ctx *sql.Context) (string, error) {
 	case clockDefault:
 		return c.clock(), nil
 	case computedDefault:
-		return enclosed(c.Default), nil
+		return enclosed(parse.WithIntroducers(c.Default)), nil
 	case noDefault:
 		return choose(c.Nullable && !c.NoDefault && !c.isBlob() && c.Generated == "" && !c.AutoIncrement, "NULL", ""), nil
 	}
@@ -129,7 +129,7 @@ func checksInOrder(def *catalog.Table) []catalog.Check {
 // keyExpression returns that of a part whose column is ForIndex.
 func keyExpression(c catalog.Column, part catalog.Part) string {
 	if part.Elements == nil {
-		return unenclosed(c.Generated)
+		return unenclosed(parse.WithIntroducers(c.Generated))
 	}
 	t := *part.Elements
 	if t.Name == "TIME" {
@@ -141,7 +141,7 @@ func keyExpression(c catalog.Column, part catalog.Part) string {
 	} else if t.Size > 0 {
 		name += fmt.Sprintf("(%d)", t.Size)
 	}
-	return fmt.Sprintf("cast(%s as %s array)", unenclosed(c.Generated), name)
+	return fmt.Sprintf("cast(%s as %s array)", unenclosed(parse.WithIntroducers(c.Generated)), name)
 }
 
 func indexDefinition(def *catalog.Table, ix catalog.Index) string {

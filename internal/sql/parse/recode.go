@@ -3,6 +3,7 @@ package parse
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -75,10 +76,24 @@ func RestOf(text, recoded string, taken, left int) string {
 
 // InCharacterSet returns a printed expression whose strings are in a character set, but for those that name one or are part of the syntax.
 func InCharacterSet(expression, charset string, encode func(string) string) string {
+	return respellStrings(expression, func(t Token) string { return fmt.Sprintf("_%s X'%X'", charset, encode(t.Value())) })
+}
+
+// WithIntroducers has the same strings say that they are utf8mb4, so that they mean the same whatever the character sets of a session that reads them.
+func WithIntroducers(expression string) string {
+	return respellStrings(expression, func(t Token) string {
+		if utf8.RuneCountInString(t.Text) < len(t.Text) { // its bytes might be converted on their way
+			return fmt.Sprintf("_utf8mb4 X'%X'", t.Value())
+		}
+		return "_utf8mb4" + t.Text
+	})
+}
+
+func respellStrings(expression string, respell func(Token) string) string {
 	edits, tokens := Edits{}, Lex(expression)
 	for i, t := range tokens {
 		if t.Kind == String && (i == 0 || !IsIntroducer(tokens[i-1]) && !tokens[i-1].Is("->", "->>", "escape", "date", "time", "timestamp")) {
-			edits[Extent{t.Start, t.End()}] = fmt.Sprintf("_%s X'%X'", charset, encode(t.Value()))
+			edits[Extent{t.Start, t.End()}] = respell(t)
 		}
 	}
 	return edits.Apply(expression)

@@ -205,3 +205,15 @@ func TestOnlyAColumnsDocumentIsDescribedAsBytes(t *testing.T) {
 		}
 	}
 }
+
+// MySQL reads mydumper's files under SET NAMES binary.
+func TestAShownExpressionNamesTheCharacterSetOfItsStrings(t *testing.T) {
+	c := newRig(t, wire.Config{}).dial("root@/d")
+	c.must("create table e (s char(9) default (lower('d')), g char(9) as (concat(s, 'ü')), key ((concat(s, 'k'))), check (s <> 'c'))")
+	shown := c.run("show create table e")
+	for _, literal := range []string{"_utf8mb4'd'", "_utf8mb4 X'C3BC'", "_utf8mb4'k'", "_utf8mb4'c'"} {
+		if !strings.Contains(shown, literal) {
+			t.Errorf("%s lacks %s", shown, literal)
+		}
+	}
+}
