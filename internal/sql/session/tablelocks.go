@@ -39,7 +39,7 @@ func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) erro
 	l.ReleaseTables()
 	d, claims, err := l.claimsOf(ctx, lock)
 	if err == nil && d != nil && l.holdsOthersOff(lock) {
-		err = l.takeTables(ctx, d, claims)
+		err = l.takeTables(ctx, d, lock, claims)
 	}
 	if err != nil || d != nil && !isLocal(lock) {
 		return err
@@ -54,12 +54,25 @@ func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) erro
 	return nil
 }
 
-func (l *lockHost) takeTables(ctx *sql.Context, d *storage.Database, claims tablelock.Claims) error {
-	lock, err := d.TableLocks.Lock(l.waits.observe(ctx), claims, l.waiter(d))
-	if err != nil {
-		return lockError(err, "")
+// takeTables begins again if the statement has come to imply other tables while it waited.
+func (l *lockHost) takeTables(ctx *sql.Context, d *storage.Database, st *sqlparser.LockTables, claims tablelock.Claims) error {
+	const mostTries = 10
+	for range mostTries {
+		lock, err := d.TableLocks.Lock(l.waits.observe(ctx), claims, l.waiter(d))
+		if err != nil {
+			return lockError(err, "")
+		}
+		_, now, err := l.claimsOf(ctx, st)
+		if err == nil && slices.Equal(now.All(), claims.All()) {
+			return l.KeepTables(ctx, lock, d)
+		}
+		lock.Release()
+		if err != nil {
+			return err
+		}
+		claims = now
 	}
-	return l.KeepTables(ctx, lock, d)
+	return lockError(tablelock.ErrTimeout, "")
 }
 
 // claimsOf checks the tables of a LOCK TABLES. The database is nil if they are all the node's own, and only read.
@@ -176,7 +189,7 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 	}
 	// The snapshot may show the work of a lock's holder half done, or not at all.
 	releases := d.TableLocks.Releases()
-	if releases == main.tableReleases || main.keepsSnapshot {
+	if releases == main.tableReleases && len(awaited) == 0 || main.keepsSnapshot {
 		return nil
 	}
 	main.tableReleases = releases

@@ -9,11 +9,11 @@
 package tablelock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +63,7 @@ func (c *Claims) All() []Claim {
 	for _, claim := range c.Named {
 		c.Imply(claim)
 	}
-	return slices.SortedFunc(maps.Keys(c.implied), func(a, b Claim) int { return strings.Compare(a.Table, b.Table) })
+	return slices.SortedFunc(maps.Keys(c.implied), func(a, b Claim) int { return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Mode, b.Mode)) })
 }
 
 var (
@@ -199,6 +199,8 @@ type Uses struct {
 	mu      sync.Mutex // held to change claims, and by others to read them
 	claims  []Claim    // nil unless it is among the users
 	few     [4]Claim   // the first backing array of claims
+	// gaveUpOn has, by table, the locks of waits that failed. The snapshot is of their time, so the next use counts them as awaited.
+	gaveUpOn map[string][]*Lock
 }
 
 // Has reports whether the transaction has made a use already.
@@ -215,7 +217,7 @@ func (m *Manager) TryUse(u *Uses, c Claim, session lock.Label) bool {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if m.anyLocks.Load() {
+	if m.anyLocks.Load() || len(u.gaveUpOn) > 0 {
 		return false
 	}
 	u.claims = append(u.claims, c)
@@ -236,7 +238,7 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter
 	inTheWay := func(l *Lock) bool { return l != own && (l.granted || isNew) && l.conflictsWith(c) }
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var met []*Lock
+	met := u.gaveUpOn[c.Table]
 	err := m.awaitLocked(ctx, w, func() (blockers []lock.Label) {
 		for _, l := range m.locks {
 			if !inTheWay(l) {
@@ -249,8 +251,13 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter
 		return blockers
 	})
 	if err != nil {
+		if u.gaveUpOn == nil {
+			u.gaveUpOn = map[string][]*Lock{}
+		}
+		u.gaveUpOn[c.Table] = met
 		return nil, err
 	}
+	delete(u.gaveUpOn, c.Table)
 	for _, l := range met {
 		if l.granted {
 			awaited = append(awaited, l.since)
@@ -268,7 +275,7 @@ func (m *Manager) Finish(u *Uses) {
 		return
 	}
 	m.users.Leave(u.place)
-	u.claims = nil
+	u.claims, u.gaveUpOn = nil, nil
 	if m.anyLocks.Load() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
