@@ -470,3 +470,25 @@ func TestACheckComputesAVirtualColumnAsANodeDoes(t *testing.T) {
 		"INSERT IGNORE INTO d.t (id, born) VALUES (1, '1980-00-00')")
 	s.varve(0, "1 rows.*no corruption", "check", "d", "--store", s.rig.StoreURL)
 }
+
+func TestADroppedDatabaseThatIsCorruptFailsNoBackup(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s, all := startSite(t, "--store", "file://"+dir+"/store"), []string{"backup", "--all", "--to", "file://" + dir + "/vault"}
+	s.varve(0, "", all...)
+	at := s.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, addPhoto("shop", "fern"))
+	blobs, _ := filepath.Glob(dir + "/store/*/blob/*/*")
+	must(t, os.WriteFile(blobs[0], make([]byte, 1<<20), 0o666))
+	s.commit("DROP DATABASE shop")
+	s.varve(0, "the earlier shop.*cannot be backed up.*corrupt", all...)
+	s.varve(1, "shop: .*has none", "recover", "--all", "--from", "file://"+dir+"/vault", "--to", at)
+}
+
+func TestACallerThatWouldNotSayWhatIsLackingGetsNoAccounts(t *testing.T) {
+	t.Parallel()
+	s, url := startSite(t), "file://"+t.TempDir()
+	s.commit("CREATE DATABASE shop", "CALL varve.backup_accounts('"+url+"')")
+	if _, err := s.root.Exec("CALL varve.recover_accounts(?, '')", url); !strings.Contains(fmt.Sprint(err), "called shop is lost") {
+		t.Errorf("it gave %v", err)
+	}
+}

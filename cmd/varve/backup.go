@@ -131,8 +131,10 @@ func (b *backupRun) seeOff(ctx context.Context, name string) error {
 		if _, begun := b.departed.LoadOrStore(d["id"]+d["until"], true); !begun {
 			b.workers.Go(func() {
 				subject := fmt.Sprintf("the earlier %s, %s", d["name"], d["id"])
-				if _, err := b.call(ctx, subject, "backup_last_round", d["id"], b.to, b.retain, d["until"]); err != nil {
+				if rows, err := b.call(ctx, subject, "backup_last_round", d["id"], b.to, b.retain, d["until"]); err != nil {
 					b.fail(subject, err)
+				} else if obstacle := rows[0]["obstacle"]; obstacle != "" {
+					b.cmd.PrintErrf("%s: its last commits cannot be backed up: %s\n", subject, obstacle)
 				}
 			})
 		}

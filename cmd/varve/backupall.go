@@ -21,6 +21,7 @@ const mostPasses = 3
 type fleetBackup struct {
 	*backupRun
 	stops map[string]context.CancelFunc // by ID
+	names map[string]string             // likewise
 
 	// These are guarded by mu.
 	rounds map[string]map[string]string // the last of each database, by ID; nil before the first
@@ -30,7 +31,7 @@ type fleetBackup struct {
 // everything backs up the names and accounts, and gives each database a goroutine. Without --follow it does
 // that again when they have ended, since a cluster can be recovered only to the times whose names are known.
 func (b *backupRun) everything(ctx context.Context) (any, string, error) {
-	f := &fleetBackup{backupRun: b, stops: map[string]context.CancelFunc{}, rounds: map[string]map[string]string{}}
+	f := &fleetBackup{backupRun: b, names: map[string]string{}, stops: map[string]context.CancelFunc{}, rounds: map[string]map[string]string{}}
 	defer showProgress(b.cmd, f.describe)()
 	defer f.workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -62,7 +63,9 @@ func (f *fleetBackup) keepTo(ctx context.Context, databases []map[string]string)
 	dropped := maps.Clone(f.stops)
 	for _, d := range databases {
 		delete(dropped, d["id"])
-		if f.stops[d["id"]] == nil {
+		renamed := !f.follow && f.names[d["id"]] != d["name"] // since its round, so it needs another
+		f.names[d["id"]] = d["name"]
+		if f.stops[d["id"]] == nil || renamed {
 			ctx, stop := context.WithCancel(ctx)
 			f.stops[d["id"]], anyNew = stop, true
 			f.workers.Go(func() { f.backUp(ctx, d["name"], d["id"]) })

@@ -21,7 +21,7 @@ import (
 // everything is varve recover --all. One database that cannot be recovered keeps no other from serving.
 func (r *recoveryRun) everything(ctx context.Context) (any, string, error) {
 	var plan server.RecoveryPlan
-	if err := r.admin.callForJSON(ctx, &plan, "recover_accounts", r.from, r.to, r.mode()); err != nil {
+	if err := r.admin.callForJSON(ctx, &plan, "recover_accounts", r.from, r.to, r.mode(), "partial"); err != nil {
 		return nil, "", err
 	}
 	r.to = plan.At

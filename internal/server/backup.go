@@ -26,8 +26,8 @@ func (p *Process) backupCommands() map[string]session.Command {
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "source_id", "lost", "grants"}},
 		"backup_accounts":   {Args: 1, Optional: 1, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.backupAccounts)},
 		"backup_departures": {Args: 2, Columns: []string{"name", "id", "until", "mark"}, Run: p.withMark(1, p.departures)},
-		"backup_last_round": {Args: 4, Columns: []string{"mark"}, Run: p.withMark(1, p.lastRound)},
-		"recover_accounts":  {Args: 1, Optional: 2, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},
+		"backup_last_round": {Args: 4, Columns: []string{"obstacle", "mark"}, Run: p.withMark(1, p.lastRound)},
+		"recover_accounts":  {Args: 1, Optional: 3, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},
 		"backup_progress": {Args: 2, Columns: progress, Run: p.withURL(1, func(ctx context.Context, args []string) ([][]string, error) {
 			return progressRow(p.lifecycleManager.BackupProgress(ctx, args[0], args[1]))
 		})},
@@ -141,7 +141,8 @@ func (p *Process) lastRound(ctx context.Context, args []string) ([][]string, err
 	if err != nil {
 		return nil, err
 	}
-	return [][]string{nil}, p.lifecycleManager.LastRound(ctx, request, until)
+	obstacle, err := p.lifecycleManager.LastRound(ctx, request, until)
+	return [][]string{{obstacle}}, err
 }
 
 // recoverDatabase takes a database, a URL, the new name, a time, "read-only", and its settings in a RecoveryPlan.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/version"
@@ -73,7 +74,8 @@ func (p *Process) backupAccounts(ctx context.Context, args []string) (rows [][]s
 	return rows, p.noteFollowing(ctx, state, store.Address, args[1])
 }
 
-// recoverAccounts takes a URL, a time and "read-only". It returns what it has done, and the databases and settings that are left to recover.
+// recoverAccounts takes a URL, a time, "read-only", and "partial" if its caller will report what is lacking.
+// It returns what it has done, and the databases and settings that are left to recover.
 // It comes before those, so any database that is here is another's. The cluster then keeps its settings, which apply to that too.
 func (p *Process) recoverAccounts(ctx context.Context, args []string) ([][]string, error) {
 	request, err := p.recoveryRequest(args[0], args[1], args[2])
@@ -83,6 +85,8 @@ func (p *Process) recoverAccounts(ctx context.Context, args []string) ([][]strin
 	var result RecoveryPlan
 	if result.Cluster, err = p.lifecycleManager.FindCluster(ctx, request); err != nil {
 		return nil, err
+	} else if len(result.Lacks) > 0 && args[3] != "partial" {
+		return nil, fmt.Errorf("%w in full: %s; this release's varve recover gives the rest", backup.ErrRefused, strings.Join(result.Lacks, "; "))
 	}
 	state, err := p.system.Refresh(ctx)
 	if err == nil {

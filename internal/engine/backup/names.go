@@ -142,7 +142,7 @@ type Found struct {
 }
 
 // Find returns the backup of the database that had a name at a time, or that has it as its ID.
-// For End that is the last to have got the name, of those that have not been renamed since.
+// For End that is the last to have got the name. Without a Naming, one that has not been renamed since is preferred.
 func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look Look) (Found, error) {
 	found, unfinished, err := s.holdersOf(ctx, name, look)
 	if len(found) == 0 {
@@ -165,7 +165,7 @@ func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look L
 
 func lastHolder(name string, found, unfinished []holder) (Found, error) {
 	latest := found[len(found)-1]
-	if kept := slices.DeleteFunc(slices.Clone(found), func(h holder) bool { return h.Name != name }); len(kept) > 0 {
+	if kept := slices.DeleteFunc(slices.Clone(found), func(h holder) bool { return h.Name != name }); len(kept) > 0 && latest.Naming == nil {
 		found = kept
 	}
 	last := found[len(found)-1]

@@ -34,6 +34,17 @@ func (s *Store) Last(ctx context.Context, id base.DatabaseID, look Look) (*Manif
 	return s.manifests(id).last(ctx, look, func(m *Manifest) { m.Retired = nil })
 }
 
+// Around returns the manifests, up to m, of the rounds on either side of a time. If one side has none, both are the nearest.
+func (s *Store) Around(ctx context.Context, m *Manifest, at base.Timestamp) (before, after *Manifest, err error) {
+	chain := s.manifests(m.Latest.DB)
+	before, err = chain.lastWhere(ctx, m, func(m *Manifest) bool { return m.Number == 1 || m.Periods.Until() <= at })
+	if err != nil || before.Number == m.Number || before.Periods.Until() >= at {
+		return before, before, err
+	}
+	after, err = chain.read(ctx, before.Number+1)
+	return before, after, err
+}
+
 // Edition returns the kept edition that covers a time.
 func (s *Store) Edition(ctx context.Context, m *Manifest, at base.Timestamp) (*manifest.Manifest, error) {
 	if at != End && !m.Periods.Hold(at) {

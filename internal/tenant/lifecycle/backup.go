@@ -33,6 +33,9 @@ func (s *Manager) Backup(ctx context.Context, r BackupRequest) (backup.Result, e
 		return backup.Result{}, err
 	}
 	source, request, err := s.describeBackup(ctx, r)
+	if err == nil && request.Dropped {
+		err = s.checkNotErased(ctx, store, source)
+	}
 	if err != nil {
 		return backup.Result{}, err
 	}
@@ -116,7 +119,7 @@ func keepsHistoryOfNames(state *system.State) bool { return state.Active(version
 func namingOf(state *system.State, id base.DatabaseID) backup.Naming {
 	d, _ := state.WithID(id.String())
 	naming := backup.Naming{}
-	for _, name := range append(state.NamesLostAfter(id, 0), d.Name) {
+	for _, name := range append(state.NamesLostAfter(id, beforeAll), d.Name) {
 		var periods backup.Periods
 		var from base.Timestamp
 		holders := state.Holders(name)

@@ -2,7 +2,10 @@ package lifecycle
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/backup"
@@ -40,7 +43,7 @@ func (s *Manager) FindCluster(ctx context.Context, r RecoveryRequest) (c Cluster
 		case err != nil:
 			return adviseReadOnly(r, err)
 		case m.Latest != nil && r.At >= m.Periods[0].From:
-			c, err = s.backedUpCluster(ctx, store, m, r.At)
+			c, err = s.backedUpCluster(ctx, store, m, r.At, look)
 		default:
 			c, err = s.sampledCluster(ctx, store, m, r)
 		}
@@ -49,7 +52,7 @@ func (s *Manager) FindCluster(ctx context.Context, r RecoveryRequest) (c Cluster
 	return c, err
 }
 
-func (s *Manager) backedUpCluster(ctx context.Context, store *backup.Store, m *backup.Manifest, at base.Timestamp) (Cluster, error) {
+func (s *Manager) backedUpCluster(ctx context.Context, store *backup.Store, m *backup.Manifest, at base.Timestamp, look backup.Look) (Cluster, error) {
 	if err := CheckRecoverable(s.System.Last(), m.Format); err != nil {
 		return Cluster{}, err
 	}
@@ -61,32 +64,76 @@ func (s *Manager) backedUpCluster(ctx context.Context, store *backup.Store, m *b
 		return Cluster{}, err
 	}
 	c := s.clusterOf(state)
-	for i := 0; at == backup.End && i < len(c.Databases); i++ {
-		d := &c.Databases[i]
-		if id, err := standIn(ctx, store, state, d.Name); err != nil {
-			return c, err
-		} else if id != d.ID {
-			d.ID, c.Lacks = id, append(c.Lacks, backup.Outdated(d.Name, id))
-		}
+	if at != backup.End {
+		return c, nil
 	}
-	return c, nil
+	parts := make([]Cluster, len(c.Databases))
+	var group errgroup.Group
+	group.SetLimit(parallelBackups)
+	for i, d := range c.Databases {
+		group.Go(func() error { return lastRun{store, look, state, m.Periods.Until()}.choose(ctx, d, &parts[i]) })
+	}
+	err = group.Wait()
+	c.Databases = nil
+	for _, part := range parts {
+		c.Databases, c.Lacks = append(c.Databases, part.Databases...), append(c.Lacks, part.Lacks...)
+	}
+	return c, err
 }
 
-// standIn returns the database that has a name or, if that has no backup yet, the last that it has replaced which has one.
-// One that was dropped before the name was taken again may be another tenant's, and never stands in.
-func standIn(ctx context.Context, store *backup.Store, state *system.State, name string) (base.DatabaseID, error) {
-	holders := state.Holders(name)
-	line := []base.DatabaseID{holders[len(holders)-1].ID}
-	for _, f := range slices.Backward(holders[:len(holders)-1]) {
-		if !state.WasReplaced(f) {
-			break
+// parallelBackups is how many databases' backups are looked up at once.
+const parallelBackups = 64
+
+// lastRun has the last names that were backed up. Each database's own backup may end before those, or after.
+type lastRun struct {
+	store *backup.Store
+	look  backup.Look
+	state *system.State
+	until base.Timestamp // of the state
+}
+
+// choose gives a name only a state that it has had, since its grants covered no other. If its holder has had no round under
+// the name, one that this has replaced stands in. One that was dropped before the name was taken again may be another tenant's.
+func (l lastRun) choose(ctx context.Context, d backup.Entry, into *Cluster) error {
+	holders := l.state.Holders(d.Name)
+	for i := len(holders) - 1; i == len(holders)-1 || i >= 0 && l.state.WasReplaced(holders[i]); i-- {
+		id := holders[i].ID
+		m, err := l.store.Last(ctx, id, l.look)
+		if err != nil {
+			return err
 		}
-		line = append(line, f.ID)
-	}
-	for i := 0; len(line) > 1 && i < len(line); i++ {
-		if m, err := store.Last(ctx, line[i], backup.Glance); err != nil || m.Latest != nil {
-			return line[i], err
+		switch until := m.Periods.Until(); {
+		case until >= l.until || m.Name == d.Name && (i == 0 || until >= holders[i-1].Succeeded):
+			into.Databases = append(into.Databases, backup.Entry{Name: d.Name, ID: id})
+			if id != d.ID {
+				into.Lacks = append(into.Lacks, backup.Outdated(d.Name, id))
+			}
+			return l.noticeSuccessor(ctx, d, into)
+		case m.Latest != nil && id == d.ID:
+			l.keepEarlierName(d, m.Name, into)
 		}
 	}
-	return line[0], nil
+	into.Lacks = append(into.Lacks, fmt.Sprintf("the last database to be called %s is lost, since no round of it, %v, had ended under that name", d.Name, d.ID))
+	return nil
+}
+
+// keepEarlierName recovers a database under the name of its last round, unless another has had that since.
+func (l lastRun) keepEarlierName(d backup.Entry, name string, into *Cluster) {
+	if holders := l.state.Holders(name); name != d.Name && (len(holders) == 0 || holders[len(holders)-1].ID == d.ID) {
+		into.Databases = append(into.Databases, backup.Entry{Name: name, ID: d.ID})
+		into.Lacks = append(into.Lacks, fmt.Sprintf("%s is as it was before it was renamed %s", name, d.Name))
+	} else {
+		into.Lacks = append(into.Lacks, fmt.Sprintf("database %v can be recovered by that ID, as it was when it was called %s", d.ID, name))
+	}
+}
+
+// noticeSuccessor reports a later holder of a name, which has been backed up alone.
+func (l lastRun) noticeSuccessor(ctx context.Context, d backup.Entry, into *Cluster) error {
+	found, err := l.store.Find(ctx, d.Name, backup.End, backup.Glance)
+	if errors.Is(err, backup.ErrRefused) { // only among backups that are older than the names
+		return nil
+	} else if found.Manifest != nil && found.Latest.DB != d.ID && found.Periods.Until() > l.until && found.Naming[d.Name].Until() == backup.End {
+		into.Lacks = append(into.Lacks, fmt.Sprintf("the names and accounts are those of %v; %s has since passed to database %v, which varve recover %[2]s gives", l.until, d.Name, found.Latest.DB))
+	}
+	return err
 }

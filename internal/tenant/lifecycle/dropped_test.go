@@ -112,7 +112,7 @@ func TestAnEarlierTenantNeverStandsInForOneThatHasExpired(t *testing.T) {
 		r.drop("trial")
 		r.create("trial")
 		r.must(r.Rename(r.ctx, "trial", "", "paying", false)) // which is no drop
-		if d, _ := r.state().Find("trial"); d.ID != first {
+		if d, _ := r.state().LastDropped("trial"); d.ID != first {
 			t.Errorf("the last to be dropped is %v", d)
 		}
 		r.create("trial")

@@ -1,11 +1,15 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -53,7 +57,19 @@ func (s *Manager) Departures(ctx context.Context, store *backup.Store, name stri
 }
 
 // LastRound backs up a database that has lost a name, unless its backup reaches that far, or has been erased by hand.
-func (s *Manager) LastRound(ctx context.Context, r BackupRequest, until base.Timestamp) error {
+// If no try could succeed, it returns the reason and no error: a database that was dropped for being broken must not fail every run.
+func (s *Manager) LastRound(ctx context.Context, r BackupRequest, until base.Timestamp) (obstacle string, _ error) {
+	switch err := s.lastRound(ctx, r, until); {
+	case errors.Is(err, errErased):
+		return "", nil
+	case base.IsCorruption(err), errors.Is(err, db.ErrRecovering):
+		return err.Error(), nil
+	default:
+		return "", err
+	}
+}
+
+func (s *Manager) lastRound(ctx context.Context, r BackupRequest, until base.Timestamp) error {
 	store, err := s.Env.Stores.At(ctx, r.URL)
 	if err != nil {
 		return err
@@ -67,27 +83,36 @@ func (s *Manager) LastRound(ctx context.Context, r BackupRequest, until base.Tim
 		return err
 	} else if m.Latest == nil && !keepsHistoryOfNames(s.System.Last()) {
 		return nil // it would be entered after its successor, and so be taken for the name's last holder
-	} else if m.Latest == nil {
-		if erased, err := s.wasErased(ctx, store, source); err != nil || erased {
-			return err
-		}
+	}
+	stored, err := manifest.Newest(ctx, s.Env.StoreFor(source.ID), source.ID)
+	if err != nil || stored.Origin != nil { // without which it may not even open
+		return cmp.Or(err, db.ErrRecovering)
 	}
 	_, err = s.Backup(ctx, r)
 	return err
 }
 
-// wasErased is for a database that seems to have no backup. One that was begun has been erased, unless
-// the pin shows that its first round was cut short, or its manifests are only too new to be listed.
-func (s *Manager) wasErased(ctx context.Context, store *backup.Store, d system.Database) (erased bool, _ error) {
+var errErased = fmt.Errorf("%w: it has been dropped, and erased from this backup", ErrNotFound)
+
+// checkNotErased refuses a dropped database whose backup was begun and is gone, unless its pin shows that the first round was cut short.
+func (s *Manager) checkNotErased(ctx context.Context, store *backup.Store, d system.Database) error {
+	gone := false
 	err := store.WhileAnswering(ctx, func(ctx context.Context) (err error) {
-		erased, err = store.HasOnlyEntered(ctx, d.Name, d.ID)
+		for _, name := range append(s.System.Last().NamesLostAfter(d.ID, beforeAll), d.Name) {
+			if err == nil && !gone {
+				gone, err = store.HasOnlyEntered(ctx, name, d.ID)
+			}
+		}
 		return err
 	})
-	if !erased {
-		return false, err
+	if !gone {
+		return err
 	}
 	m, err := manifest.Newest(ctx, s.Env.StoreFor(d.ID), d.ID)
-	return err == nil && !slices.ContainsFunc(m.Backups, func(p manifest.BackupPin) bool { return p.For == store.Address && p.Since == 0 }), err
+	if err != nil || slices.ContainsFunc(m.Backups, func(p manifest.BackupPin) bool { return p.For == store.Address && p.Since == 0 }) {
+		return err
+	}
+	return errErased
 }
 
 // awaitsLastRound reports whether a backup lacks some commits of a dropped database, and has pinned them.

@@ -17,6 +17,9 @@ import (
 // present stands for now where a time may be given.
 const present = base.Timestamp(math.MaxInt64)
 
+// beforeAll is earlier even than the last commit of a database that has none.
+const beforeAll = base.Timestamp(-1)
+
 // find returns the database that a name, or an ID, stood for at a time.
 func find(state *system.State, name string, at base.Timestamp) (system.Database, error) {
 	if d, ok := state.WithID(name); ok {

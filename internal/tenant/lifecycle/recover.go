@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/version"
@@ -50,11 +51,10 @@ func (s *Manager) Recover(ctx context.Context, r RecoveryRequest) (made Recovere
 	if err != nil {
 		return made, err
 	}
-	if err := cmp.Or(CheckRecoverable(state, 0), s.checkFree(state, r.As)); err != nil {
-		return made, err
-	}
 	store, err := s.Env.Stores.At(ctx, r.URL)
-	if err != nil {
+	if err = cmp.Or(err, CheckRecoverable(state, 0), s.checkFree(state, r.As)); errors.Is(err, ErrExists) && r.Settings != nil {
+		return made, cmp.Or(s.repeatLoss(ctx, store, r), err)
+	} else if err != nil {
 		return made, err
 	}
 	as, found := system.Database{Name: r.As, ID: base.NewDatabaseID()}, recoverable{Recovery: db.Recovery{At: r.At, Origin: manifest.Origin{URL: r.URL}}}
@@ -69,6 +69,18 @@ func (s *Manager) Recover(ctx context.Context, r RecoveryRequest) (made Recovere
 		return err
 	})
 	return made, err
+}
+
+// repeatLoss fails if a database that an interrupted run may have recovered lacks commits. By its ID, only a replicated one can.
+func (s *Manager) repeatLoss(ctx context.Context, store *backup.Store, r RecoveryRequest) error {
+	var found recoverable
+	err := store.WhileAnswering(ctx, func(ctx context.Context) error { return s.findReplicated(ctx, store, r, &found) })
+	if len(found.result.Lacks) > 0 {
+		return fmt.Errorf("%w in full: it exists here, and was left alone; if it came from there, %s", backup.ErrRefused, strings.Join(found.result.Lacks, "; "))
+	} else if errors.Is(err, backup.ErrRefused) {
+		return nil
+	}
+	return err
 }
 
 // CheckRecoverable refuses to bring into a cluster what was stored at a cluster version that it has not reached.

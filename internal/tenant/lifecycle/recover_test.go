@@ -79,14 +79,14 @@ func TestARecoveryHasTheLastRoundThoughTheStoreHidesIt(t *testing.T) {
 }
 
 func TestOnlyAReplacedDatabaseStandsInForOneWhoseFirstRoundWasCutShort(t *testing.T) {
-	for handover, lacks := range map[string]string{"replace": "this is the one before", "drop and create": "^$"} {
+	for handover, lacks := range map[string]string{"replace": "this is the one before", "drop and create": "called shop is lost"} {
 		withVault(t, func(r *rig, _ *simstore.Store) {
 			old := r.create("shop").ID()
 			r.runBackup("", "", toTheEnd)
 			handovers[handover](r)
 			r.runBackup("", "", func() bool { return false })
-			if c := r.cluster("", backup.End, lacks); c.Databases[0].ID == old != (handover == "replace") {
-				t.Errorf("after %s, shop is %v, and was %v", handover, c.Databases[0].ID, old)
+			if c := r.cluster("", backup.End, lacks); slices.Contains(c.Databases, backup.Entry{Name: "shop", ID: old}) != (handover == "replace") {
+				t.Errorf("after %s, shop is %v, and was %v", handover, c.Databases, old)
 			}
 		})
 	}
@@ -114,12 +114,14 @@ func TestATenantThatWasErasedFromABackupIsNotCopiedAgain(t *testing.T) {
 		prefix, bucket := backup.Prefix+r.create("shop").ID().String(), vault.Bucket("operator")
 		r.runBackup("", "", toTheEnd)
 		time.Sleep(time.Second)
-		r.drop("shop")
+		r.must(r.Rename(r.ctx, "shop", "", "closed", false))
+		r.drop("closed")
 		entries, _ := bucket.List(r.ctx, prefix, "", 1000)
 		for _, entry := range entries {
 			r.must(bucket.Delete(r.ctx, []string{entry.Name}))
 		}
 		r.runBackup("", "", toTheEnd)
+		r.refused(second(r.Backup(r.ctx, lifecycle.BackupRequest{Database: "closed", Following: true})), lifecycle.ErrNotFound)
 		if entries, _ = bucket.List(r.ctx, prefix, "", 1000); len(entries) > 0 {
 			t.Errorf("the backup has %v", entries)
 		}
@@ -265,5 +267,75 @@ func TestRostersStillServeForTheTimesBeforeTheSystemDatabasesHistory(t *testing.
 		if c := r.cluster("", at, "^$"); len(c.Databases) != 1 {
 			t.Errorf("it has %v", c.Databases)
 		}
+	})
+}
+
+func TestNoNameGetsAStateThatItNeverHad(t *testing.T) {
+	for _, replaces := range []bool{false, true} {
+		withVault(t, func(r *rig, _ *simstore.Store) {
+			want := []backup.Entry{{Name: "staging", ID: r.create("staging").ID()}}
+			if replaces {
+				want = append(want, backup.Entry{Name: "shop", ID: r.create("shop").ID()})
+			}
+			r.runBackup("", "", toTheEnd)
+			later()
+			r.must(r.Rename(r.ctx, "staging", "", "shop", true))
+			r.runBackup("", "", func() bool { return false })
+			if c := r.cluster("", backup.End, "called shop is lost"); !slices.Equal(c.Databases, want) {
+				t.Errorf("it has %v, not %v", c.Databases, want)
+			}
+		})
+	}
+}
+
+func TestARecoveryOfEverythingNamesALaterHolderThatWasBackedUpAlone(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.runBackup("", "", toTheEnd)
+		later()
+		handovers["replace"](r)
+		r.cluster("", backup.End, r.backUp("shop", false).Latest.DB.String())
+	})
+}
+
+func TestABackupOfRelease030HasTheSettingsOfTheRoundsAroundATime(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		id := r.create("shop").ID()
+		var times []base.Timestamp
+		for _, pace := range []int{10, 10, 20} {
+			r.must(r.SetPace(r.ctx, "shop", pace))
+			r.runBackup("", "", toTheEnd)
+			times = append(times, later())
+		}
+		if c := r.cluster("", times[0], "^$"); c.Own[id].Pace != 10 {
+			t.Errorf("its settings are %+v", c.Own[id])
+		}
+		r.cluster("", times[1], "the settings of shop changed")
+	})
+}
+
+func TestARepeatedRecoveryRepeatsWhatIsLost(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		d := r.create("shop")
+		large := r.bury(d)
+		url := r.replicate(func(name string) bool { return name == large })
+		request := lifecycle.RecoveryRequest{Database: d.ID().String(), URL: url, As: "copy", At: backup.End, Settings: new(system.Settings)}
+		r.must(second(r.Recover(r.ctx, request)))
+		if _, err := r.Recover(r.ctx, request); !strings.Contains(fmt.Sprint(err), "is lost") {
+			t.Errorf("the second gave %v", err)
+		}
+	})
+}
+
+func TestANameWhoseHolderWasRenamedLeadsToNoEarlierTenant(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.runBackup("", "", toTheEnd)
+		handovers["drop and create"](r)
+		r.say("shop", "second")
+		r.must(r.Rename(r.ctx, "shop", "", "shop_eu", false))
+		r.refused(second(r.Backup(r.ctx, lifecycle.BackupRequest{Database: "shop"})), lifecycle.ErrNotFound)
+		r.runBackup("", "", toTheEnd)
+		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: backup.End}, "second")
 	})
 }

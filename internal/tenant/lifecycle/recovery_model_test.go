@@ -140,7 +140,7 @@ func (r *rig) runBackup(url, name string, goOn func() bool) {
 	departures, err := r.Departures(r.ctx, store, name)
 	r.must(err)
 	for i := 0; i < len(departures) && goOn(); i++ {
-		r.must(r.LastRound(r.ctx, lifecycle.BackupRequest{Database: departures[i].ID.String(), URL: url}, departures[i].Until))
+		r.must(second(r.LastRound(r.ctx, lifecycle.BackupRequest{Database: departures[i].ID.String(), URL: url}, departures[i].Until)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -28,7 +29,7 @@ func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, later
 	case err != nil:
 		return c, err
 	case later.Latest != nil && (cmp.Or(before, after) == nil || cmp.Or(before, after).IsSuperseded()):
-		return s.backedUpCluster(ctx, store, later, r.At) // which says what it holds
+		return s.backedUpCluster(ctx, store, later, r.At, backup.Glance) // which says what it holds
 	case before == nil && after == nil:
 		return s.replicatedCluster(ctx, store, r)
 	case cmp.Or(before, after).IsSuperseded():
@@ -69,11 +70,14 @@ func (c *Cluster) keepAgreedDatabases(ctx context.Context, store *backup.Store, 
 	both, one := agreed(c.Databases, later, func(d backup.Entry) backup.Entry { return d })
 	all := slices.Concat(both, one)
 	backups := make([]*backup.Manifest, len(all))
+	before, after := slices.Clone(backups), slices.Clone(backups)
 	var group errgroup.Group
-	group.SetLimit(parallelLooks)
+	group.SetLimit(parallelBackups)
 	for i, d := range all {
 		group.Go(func() (err error) {
-			backups[i], err = store.Last(ctx, d.ID, backup.Glance)
+			if backups[i], err = store.Last(ctx, d.ID, backup.Glance); err == nil && backups[i].Latest != nil {
+				before[i], after[i], err = store.Around(ctx, backups[i], at)
+			}
 			return err
 		})
 	}
@@ -90,14 +94,23 @@ func (c *Cluster) keepAgreedDatabases(ctx context.Context, store *backup.Store, 
 			c.Lacks = append(c.Lacks, fmt.Sprintf("%s is lost, since no round of it had ended; varve recover %[1]s gives any earlier database of that name", d.Name))
 		case isNew && at < m.Periods[0].From: // it had yet to be made
 		case isAgreed, isNew && !isContested && m.Latest.Horizon < m.Periods[0].From: // it had been created; a copy's history begins before it does
-			var own system.Settings
-			if err := json.Unmarshal(m.Settings, &own); err != nil {
+			if err := c.addSampled(d, before[i], after[i]); err != nil {
 				return err
 			}
-			c.Databases, c.Own[d.ID] = append(c.Databases, d), own
 		default:
 			c.Lacks = append(c.Lacks, fmt.Sprintf("database %v was left out, since it got or lost the name %s %s: if you want it, recover it by that ID", d.ID, d.Name, between))
 		}
 	}
 	return nil
+}
+
+// addSampled adds a database with the settings of the earlier of two rounds.
+func (c *Cluster) addSampled(d backup.Entry, before, after *backup.Manifest) error {
+	if !bytes.Equal(before.Settings, after.Settings) {
+		c.Lacks = append(c.Lacks, fmt.Sprintf("the settings of %s changed at an unknown time between %v and %v; these are the earlier ones", d.Name, before.Periods.Until(), after.Periods.Until()))
+	}
+	var own system.Settings
+	err := json.Unmarshal(before.Settings, &own)
+	c.Databases, c.Own[d.ID] = append(c.Databases, d), own
+	return err
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 )
 
-// Find returns the database that has a name, or else the last that was dropped
+// Find returns the database that has a name, or else its last holder, if that was dropped
 // under it, in that very spelling. A database's ID serves as a name that is never ambiguous, so it comes first.
 func (s *State) Find(name string) (Database, bool) {
 	if d, ok := s.WithID(name); ok {
@@ -16,8 +16,13 @@ func (s *State) Find(name string) (Database, bool) {
 	if d, ok := s.Lookup(name); ok && d.Name == name {
 		return d, true
 	}
-	last, ok := s.LastDropped(name)
-	return last.Database, ok
+	for _, f := range slices.Backward(s.formersOf(name)) {
+		if f.Name == name {
+			t, _ := s.Tombstone(f.ID)
+			return f.Database, s.IsDropped(f.ID) && t.Name == name
+		}
+	}
+	return Database{}, false
 }
 
 // LastDropped returns the database with an ID, or else the last that was dropped under a name in that very spelling,
