@@ -92,6 +92,8 @@ type Options struct {
 	// AsOf, unless it is nil, is the time at which a query reads all its tables.
 	AsOf   any
 	Params []*expr.Param
+	// ValueFor, unless it is nil, is the type of the variable that a query's one value is for.
+	ValueFor sql.Type
 	// Variable returns the variable of a procedure or a trigger that a name stands for, or nil.
 	Variable func(qualifier, name string) *expr.Param
 	// Star, if it is not nil, is told what each * stands for.
@@ -202,6 +204,7 @@ func (b *binder) statement(top *scope, ast sqlparser.Statement) {
 
 func (b *binder) selectStatement(top *scope, ast sqlparser.SelectStatement) {
 	top.into = ast.GetInto()
+	b.contexts.expectItems(ast, []sql.Type{b.options.ValueFor})
 	rel := b.query(top, ast)
 	if ast.GetInto() == nil {
 		rel = b.shown(rel)

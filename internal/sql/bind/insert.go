@@ -97,6 +97,11 @@ func (b *binder) insertLiterals(w *plan.Write, t *target) {
 
 // insertSelect returns the query's tables, if an upsert may read their columns.
 func (b *binder) insertSelect(s *scope, w *plan.Write, t *target, query sqlparser.SelectStatement) tables {
+	var targets []sql.Type
+	for _, ordinal := range w.Columns {
+		targets = append(targets, t.Table.Schema().Columns[ordinal].Type)
+	}
+	b.contexts.expectItems(query, targets)
 	rel := b.query(s, query)
 	checkWidth(w, len(rel.columns), 1)
 	if i := slices.IndexFunc(w.Columns, t.isGenerated); i >= 0 {

@@ -76,6 +76,44 @@ func (c *contexts) expect(ast sqlparser.Expr, t sql.Type, role expr.Role) sqlpar
 	return ast
 }
 
+// expectItems is for a query whose rows are assigned. It gives each open item the type of its target.
+func (c *contexts) expectItems(query sqlparser.SelectStatement, targets []sql.Type) {
+	switch query := query.(type) {
+	case *sqlparser.ParenSelect:
+		c.expectItems(query.Select, targets)
+	case *sqlparser.SetOp:
+		c.expectItems(query.Left, targets)
+		c.expectItems(query.Right, targets)
+	case *sqlparser.Select:
+		shift := 0
+		for i, selected := range query.SelectExprs {
+			if item, ok := selected.(*sqlparser.AliasedExpr); !ok { // the items after a * are counted from the end
+				shift = len(targets) - len(query.SelectExprs)
+			} else if 0 <= shift && i+shift < len(targets) && (shift == 0 || !slices.ContainsFunc(query.SelectExprs[i:], isStar)) {
+				c.expect(item.Expr, targets[i+shift], expr.AsSent)
+			}
+		}
+	}
+}
+
+func isStar(selected sqlparser.SelectExpr) bool {
+	_, ok := selected.(*sqlparser.StarExpr)
+	return ok
+}
+
+// show tells the placeholders that are results of an IF or a CASE what becomes of its value.
+func (c *contexts) show(ast sqlparser.Expr, how expr.Showing) {
+	if len(c.params) == 0 {
+		return
+	} else if p := c.paramOf(ast); p != nil && p.IsOpen() {
+		p.Placeholder.Shown = how
+	} else if results, role := decidingOperands(unwrap(ast)); role == expr.InBranch {
+		for _, result := range results {
+			c.show(result, how)
+		}
+	}
+}
+
 func (c *contexts) passDown(ast sqlparser.Expr, context expr.Context) {
 	if p := c.paramOf(ast); p != nil {
 		c.build.Settle(p, context)
@@ -167,6 +205,9 @@ func (t translator) arguments(name string, list ...sqlparser.Expr) []expr.Expr {
 		return t.peers(f.role, types.Float64, list...)
 	}
 	for i, letter := range t.build.OperandsOf(name, len(list)) {
+		if letter == 's' || letter == 'S' {
+			t.show(list[i], expr.AsText)
+		}
 		if i < f.first {
 			wanted, role := t.argumentContext(name, i, letter)
 			t.expect(list[i], wanted, role)
@@ -203,7 +244,9 @@ func (c *contexts) argumentContext(name string, position int, letter rune) (sql.
 		return types.Time, expr.AsSent
 	case letter == 'j':
 		return types.JSON, expr.InCall
-	case letter == 'S' && !is("char_length character_length"):
+	case is("char_length character_length left right substring substr mid insert lpad rpad reverse repeat ltrim rtrim ord locate instr"):
+		return nil, expr.InCall // these count what was sent as bytes in bytes
+	case letter == 'S':
 		return c.build.TextType(), expr.InCall
 	}
 	return nil, expr.InCall

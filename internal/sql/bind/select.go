@@ -240,6 +240,9 @@ func (b *binder) selectList(s *scope, list sqlparser.SelectExprs) {
 }
 
 func (b *binder) selectItem(s *scope, ast *sqlparser.AliasedExpr) *item {
+	if s.block.nesting == 1 && !b.changes && s.into == nil {
+		b.contexts.show(ast.Expr, expr.ToClient)
+	}
 	it := &item{column: &column{}, value: b.scalar(s, ast.Expr), aliased: !ast.As.IsEmpty()}
 	if c := b.columnNamed(s, ast.Expr, it.value); c != nil {
 		*it.column = *c

@@ -23,6 +23,7 @@ import (
 type Placeholder struct {
 	Context
 	Overruled bool // some placeholder of its statement overrules its context
+	Shown     Showing
 
 	outcome outcome // that the plan was made for
 }
@@ -45,6 +46,20 @@ const (
 	InCast       // by something that takes any type, and itself warns of a bad value
 	AsSent       // to a column, say, which converts it by its own rules. The type only describes the placeholder.
 )
+
+// Showing says whether the value of an IF or a CASE is only shown. MySQL then asks the chosen result for
+// its text, so a string that is no number stays as it was sent, as in IF(price IS NULL, ?, price).
+type Showing uint8
+
+const (
+	ToClient Showing = iota + 1 // which gets only a decimal or a BIT as text
+	AsText
+)
+
+func (h *Placeholder) staysText() bool {
+	wanted := kindOf(h.T)
+	return h.Role == InBranch && wanted != kindJSON && (h.Shown == AsText || h.Shown == ToClient && (wanted == kindDecimal || wanted == kindBit))
+}
 
 // outcome is what reading has done with a value.
 type outcome uint8
@@ -171,7 +186,7 @@ func (h *Placeholder) read(ctx *sql.Context, x value) (_ value, did outcome) {
 	}
 	x, did = h.convert(ctx, x)
 	switch {
-	case did == needsCast && h.Role == InCast:
+	case did == needsCast && (h.Role == InCast || h.staysText()):
 		return x, 0
 	case did == needsCast, kindOf(x.t).isString():
 		return x, did

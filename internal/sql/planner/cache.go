@@ -7,6 +7,7 @@ import (
 	"unique"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
@@ -42,6 +43,7 @@ type planKey struct {
 	settings  unique.Handle[string]
 	parsed    sqlparser.ParserOptions // which the settings may no longer agree with
 	collation sql.CollationID         // that it was prepared under; none if its placeholders are lifted literals
+	valueFor  querypb.Type            // see bind.Options
 	session   uint16                  // zero, unless it uses a temporary table
 	limit     int32                   // @@sql_select_limit, if limited
 	limited   bool                    // the query has been given that as its LIMIT

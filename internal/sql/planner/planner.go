@@ -41,6 +41,7 @@ type source struct {
 
 	values       []any // of its placeholders
 	types        []sql.Type
+	valueFor     sql.Type            // see bind.Options
 	placeholders []expr.Placeholder  // nil, until a prepared statement has been bound once
 	rows         *parse.Rows         // of an abridged INSERT
 	show         *parse.Show         // if ast is its query
@@ -55,16 +56,10 @@ type Input struct {
 	Locals    procedure.Variables // of the routine that it is part of, or nil
 	Describe  bool                // it is only to be bound, for the names and types of its columns
 
+	// ValueFor is the type of the procedure's parameter that an expression of a prepared CALL is for, and otherwise nil.
+	ValueFor sql.Type
 	// Wanted has the type of each placeholder's context, or nil, once the statement or a part of it has been described.
 	Wanted []sql.Type
-}
-
-// Want records the type of a placeholder's context. They are counted from 0.
-func (in *Input) Want(placeholder int, t sql.Type) {
-	if in.Wanted == nil {
-		in.Wanted = make([]sql.Type, in.Statement.Params)
-	}
-	in.Wanted[placeholder] = t
 }
 
 // Databases finds a database for the running statement.
@@ -116,6 +111,11 @@ func (pl *Planner) PlanExpression(ctx *sql.Context, in *Input, e *sqlparser.Expr
 		if err = pl.take(ctx, in, &src); err != nil {
 			return nil, nil, err
 		}
+		src.valueFor = in.ValueFor
+		if src.valueFor == nil { // a user variable leaves each value as it was sent
+			src.valueFor = pl.Vars.TextType
+		}
+		src.key.valueFor = src.valueFor.Type()
 	}
 	return pl.planFor(ctx, in, src)
 }
@@ -207,9 +207,12 @@ func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []any, types [
 func (pl *Planner) planFor(ctx *sql.Context, in *Input, src source) (*Query, *expr.Env, error) {
 	q, env, err := pl.plan(ctx, src)
 	if err == nil && in.Describe {
+		if in.Wanted == nil && in.Statement.Params > 0 {
+			in.Wanted = make([]sql.Type, in.Statement.Params)
+		}
 		for i, p := range q.Params {
 			if p.Placeholder != nil && p.Placeholder.T != nil {
-				in.Want(i, p.Placeholder.T)
+				in.Wanted[i] = p.Placeholder.T
 			}
 		}
 	}
@@ -311,7 +314,7 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 	planning := pl.Memory.Reserve() // the account goes on covering the most that it has held until the statement ends
 	defer planning.Release()
 	options.Hold = func(bytes int64) error { return planning.Add(ctx, bytes) }
-	options.Params = src.params()
+	options.Params, options.ValueFor = src.params(), src.valueFor
 	params := slices.Clip(options.Params)
 	if src.locals != nil {
 		options.Variable = func(qualifier, name string) *expr.Param {

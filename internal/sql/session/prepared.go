@@ -208,45 +208,34 @@ func withPlaceholders(ctx *sql.Context, result *Result, wanted []sql.Type) *Resu
 	return &Result{Wire: result.Wire, EarlierWire: []sqltypes.Result{placeholders}}
 }
 
-// describeExpressions finds the types of the placeholders of a statement that returns no rows of its own.
+// describeExpressions finds the types of the placeholders of a DO or a SET.
 func describeExpressions(ctx *sql.Context, pl *planner.Planner, in *planner.Input) (err error) {
-	var all []*sqlparser.Expr
 	switch ast := in.Statement.AST.(type) {
 	case *parse.Do:
 		_, _, err = pl.Plan(ctx, in, ast, -1)
-	case *sqlparser.Call:
-		for i := range ast.Params {
-			all = append(all, &ast.Params[i])
-		}
 	case *sqlparser.Set:
 		for _, assignment := range ast.Exprs {
-			if assignment.Scope == sqlparser.SetScope_User {
-				all = append(all, &assignment.Expr)
+			if assignment.Scope == sqlparser.SetScope_User && err == nil {
+				_, _, err = pl.PlanExpression(ctx, in, &assignment.Expr)
 			}
-		}
-	}
-	for i := 0; i < len(all) && err == nil; i++ {
-		if parse.Placeholder(*all[i]) == 0 {
-			_, _, err = pl.PlanExpression(ctx, in, all[i])
 		}
 	}
 	return err
 }
 
-// describeCall gives each placeholder that is an argument the type of its parameter.
+// describeCall does the same for a CALL.
 func (h *routineHost) describeCall(ctx *sql.Context, req *request, ast *sqlparser.Call) error {
 	_, spec, _, err := h.findProcedure(ctx, ast)
-	if err != nil {
-		return err
+	for i := 0; err == nil && i < len(spec.Params); i++ {
+		_, _, err = h.queries.planner.PlanExpression(ctx, forParameter(req, spec.Params[i]), &ast.Params[i])
 	}
-	for i, p := range spec.Params {
-		if n := parse.Placeholder(ast.Params[i]); n > 0 {
-			t, err := bind.DeclaredType(p.Type, h.vars.Collation())
-			if err != nil {
-				return err
-			}
-			req.Want(n-1, expr.ContextOf(t, expr.AsSent).T)
-		}
+	return err
+}
+
+// forParameter returns the input with which to plan an argument, so that its placeholders take the parameter's type.
+func forParameter(req *request, p sqlparser.ProcedureParam) *planner.Input {
+	if req.Statement.IsPrepared() {
+		req.ValueFor, _ = bind.DeclaredType(p.Type, sql.Collation_Default) // the call itself reports a type that is none
 	}
-	return describeExpressions(ctx, h.queries.planner, &req.Input)
+	return &req.Input
 }
