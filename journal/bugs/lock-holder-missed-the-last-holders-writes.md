@@ -8,7 +8,11 @@ Both now end in `txnManager.seeLastHolder`, for all of the session's transaction
 If a snapshot cannot move, a later read that misses a commit from before the grant gets 1213, by the check that `READ COMMITTED` has. That check had overlooked auxiliary transactions too.
 One case stays as in MySQL: a reader whose snapshot is from before a `LOCK TABLES`, and cannot move, keeps it, and sees none of the holder's work.
 
-A wrong guess: to run the statement again, as `LOCK TABLES` does for a first read, cannot work once a named lock has been taken.
+A second tester found what the first version had missed:
+
+- `SELECT ... WHERE GET_LOCK(...)` got 1213 and kept locks that it had never reported, or returned the row that it had read before its wait. The wrong guess was that a statement cannot run again once it has a named lock.
+  One that has only taken locks now does, and keeps them meanwhile. Those of its undone runs are released when it ends. A `CALL` is still not run again.
+- A read that was repeated after its wait for `LOCK TABLES` had timed out kept the snapshot of its first try. It now starts afresh, as does any first use of a table.
 
 The record costs an allocation for each read, up to that bound, in read-only transactions of several statements and in queries that call stored functions. Other queries only set a flag.
 Test: `sql/wire/testdata/lastholder.txt`.

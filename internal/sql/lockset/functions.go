@@ -114,7 +114,7 @@ func (l *Set) prepareRelease(ctx *sql.Context, name namedlock.Name) error {
 			return err
 		}
 	}
-	_, err := l.cfg.Host.Prepare(false)
+	_, err := l.cfg.Host.Prepare(Releases)
 	return err
 }
 
@@ -154,7 +154,7 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 	if err != nil {
 		return nil, err
 	}
-	undo, err := l.cfg.Host.Prepare(false)
+	undo, err := l.cfg.Host.Prepare(Takes)
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +173,7 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 	if err == nil {
 		err = l.confirmGrant(ctx, home)
 	}
-	if err == nil {
+	if err == nil && l.named.Times(name) == 1 {
 		err = l.cfg.Host.SeeLastHolder()
 	}
 	if err != nil {
@@ -184,6 +184,11 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 		return nil, err
 	}
 	l.noteGrant(name, home)
+	l.cfg.Host.NoteGrant(func() {
+		if own, held := l.findOwn(name); held {
+			l.releaseOnce(own)
+		}
+	})
 	return int8(1), nil
 }
 
@@ -228,19 +233,23 @@ func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) (any
 		return nil, err
 	}
 	l.Check()
+	l.releaseOnce(own)
+	return int8(1), nil
+}
+
+func (l *Set) releaseOnce(own namedlock.Name) {
 	if own.Database == "" {
 		i := slices.Index(l.global, own.Lock)
 		l.global = slices.Delete(l.global, i, i+1)
 	}
 	l.releaseHere(own)
-	return int8(1), nil
 }
 
 // owner returns the connection that holds a lock, or nil.
 func (l *Set) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ error) {
 	home, err := l.findHome(ctx, name)
 	if err == nil {
-		_, err = l.cfg.Host.Prepare(true)
+		_, err = l.cfg.Host.Prepare(Asks)
 	}
 	if err != nil {
 		return nil, err

@@ -61,13 +61,25 @@ type Host interface {
 	OpenCurrent(ctx *sql.Context) (*storage.Database, error)
 	// Follow returns an error that sends the statement to another node, if it can go.
 	Follow(*base.Elsewhere) error
-	// Prepare comes before a function answers or, unless it only asks, changes a lock. After undo, the statement can still go to another node.
-	Prepare(onlyAsks bool) (undo func(), _ error)
+	// Prepare comes before a function answers or changes a lock. After undo, the statement can still go to another node.
+	Prepare(Use) (undo func(), _ error)
 	// SeeLastHolder follows a grant. From then on the transaction reads what the last holder wrote, or fails.
 	SeeLastHolder() error
+	// NoteGrant takes the function that releases a lock once, in case its statement is run again or lost.
+	NoteGrant(giveBack func())
 	// Main returns the transaction on the database whose rows are in use, and that database, or nils.
 	Main() (*txn.Txn, *storage.Database)
 }
+
+// Use is what a function does with a named lock.
+type Use int
+
+// The uses.
+const (
+	Asks Use = iota
+	Takes
+	Releases
+)
 
 // Config is what a Set needs of its session.
 type Config struct {

@@ -52,7 +52,7 @@ type openingWords struct {
 }
 
 func (l *lexer) restOfStatement(first Token) (words openingWords) {
-	var name Token
+	var name, value Token
 	last := first
 	for t, ok := l.next(); ok && !t.Is(";"); t, ok = l.next() {
 		switch {
@@ -64,7 +64,9 @@ func (l *lexer) restOfStatement(first Token) (words openingWords) {
 		case first.Is("create"):
 			words.compound = words.compound || t.Is("begin")
 		case first.Is("set") && last.Is("=", ":=") && namesAutocommit(name):
-			words.setsAutocommit, words.autocommit = true, openingOfAutocommit(t.Value())
+			words.setsAutocommit, words.autocommit, value = true, max(words.autocommit, openingOfAutocommit(t.Value())), t
+		case words.setsAutocommit && last == value && !t.Is(","): // that only began an expression
+			words.autocommit = max(words.autocommit, MayOpen)
 		}
 		name, last = last, t
 		if name.Is("global", "persist") { // whose variable is not the session's

@@ -3,6 +3,8 @@ package session
 import (
 	"fmt"
 
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
@@ -47,6 +49,8 @@ func (tx *txnManager) seeLastHolder() error {
 	for t := range tx.all {
 		if err := t.ExpectCurrentFromNow(); err != nil {
 			return tx.run.fail(errMissedCommit)
+		} else if !t.CatchUp() && tx.run.request.Statement.Is(parse.UsesRows) {
+			tx.run.readTooEarly = true
 		}
 	}
 	return nil
@@ -54,8 +58,9 @@ func (tx *txnManager) seeLastHolder() error {
 
 // checkCurrent returns a statement's outcome, or a conflict if a commit that it should have seen might have given another.
 func (tx *txnManager) checkCurrent(outcome error) error {
+	again := tx.run.readTooEarly && tx.run.onlyTookLocks && !tx.run.Has(rerun.Streamed) && !tx.log.lost
 	for t := range tx.all {
-		if t.MissedCommit() && (outcome == nil || !sqlerr.EndsTransaction(outcome) && !tx.saysNothing(outcome)) {
+		if (t.MissedCommit() || again) && (outcome == nil || !sqlerr.EndsTransaction(outcome) && !tx.saysNothing(outcome)) {
 			return tx.run.fail(errMissedCommit)
 		}
 	}

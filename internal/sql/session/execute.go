@@ -20,6 +20,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 	s.meter.begin(req, s.tx.main)
 	defer func() { s.meter.end(req, result, err) }()
 	from, sent := s.retrier.mark(&s.retrier.atRequest, ofRequest), req.Statement
+	defer s.retrier.giveBackLocks()
 	defer s.retrier.unmark(from)
 	err = s.retrier.retry(ctx, from, nil, func() (err error) {
 		req.rehearsed.closed = req.rehearsed.closed || from.bound // which would be lost with its database

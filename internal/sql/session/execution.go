@@ -29,6 +29,10 @@ type execution struct {
 	random  *rand.ChaCha8
 	zone    *zone.Zone // made on first use
 
+	onlyTookLocks bool     // it is Irreversible for no other reason, so it can run again if it keeps them meanwhile
+	grants        []func() // give those back
+	readTooEarly  bool     // it had read, before one was granted, what has since changed
+
 	signalled procedure.Signalled
 	functions []*calledFunction
 	retry     *procedureRetry // may be nil, or of an earlier transaction

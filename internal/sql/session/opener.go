@@ -42,7 +42,7 @@ func (s *Session) NoteFailure(st *parse.Statement, unparsed string, err error) {
 		}
 	}
 	opening := parse.OpeningOf(unparsed, s.vars.Parser)
-	if open, _ := s.InTransaction(); opening <= s.opener.opening || open && opening != parse.OpensAll {
+	if open, _ := s.InTransaction(); opening <= s.opener.opening || open && opening == parse.OpensOne {
 		return
 	}
 	cause := sqlerr.Translate(err)
@@ -77,7 +77,7 @@ func (s *Session) runBehindOpener(ctx context.Context, req *request, stream func
 	switch {
 	case failed.opening == parse.OpensOne && failed.unheard: // the end of its transaction is on the way too
 		s.opener, s.tx.mode, s.loss = failedOpener{}, txnmode.Lost, loss{cause: failed.cause}
-	case failed.opening == parse.MayOpen, event != txnmode.Aside && !open && !bounds && !chooses:
+	case event != txnmode.Aside && !open && !bounds && !chooses:
 		s.released = true
 		return nil, sqlerr.Code{Number: failed.cause.Num, State: failed.cause.State}.New(
 			"Not run, and the connection is closed: the command that was to begin this transaction had failed (%s)", failed.cause.Message)

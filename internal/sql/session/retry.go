@@ -46,6 +46,7 @@ type retrier struct {
 	*core
 	innermost              *retryPoint
 	atRequest, atStatement retryPoint // here, so that a statement allocates neither
+	spareGrants            []func()   // see giveBackLocks
 
 	meter    *statementMeter
 	tx       *txnManager
@@ -108,6 +109,9 @@ func (r *retrier) cure(ctx context.Context, from *retryPoint, err error) error {
 
 func (r *retrier) decide(from *retryPoint, err error) rerun.Action {
 	facts := rerun.Facts{Effects: r.run.Effects, Tries: from.tries + 1}
+	if r.run.onlyTookLocks && from.scope == ofStatement && errors.Is(sqlerr.Cause(err), errMissedCommit) {
+		facts.Effects &^= rerun.Irreversible
+	}
 	switch {
 	case from.scope == ofRequest:
 		facts.Failure, facts.InTransaction, facts.SessionEnded = r.tx.failureOf(err), from.bound, r.process.Context().Err() != nil
@@ -145,7 +149,18 @@ func (r *retrier) rewind(to *retryPoint) {
 	r.run.fatal = nil
 	if req := r.run.request; to.scope <= ofStatement {
 		req.draws, req.times, req.positions = nil, nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
+		if r.run.onlyTookLocks {
+			r.spareGrants, r.run.grants = append(r.spareGrants, r.run.grants...), nil
+		}
 	}
+}
+
+// giveBackLocks ends a request. It releases the named locks of those runs that have been undone, of which no client has heard.
+func (r *retrier) giveBackLocks() {
+	for _, giveBack := range r.spareGrants {
+		giveBack()
+	}
+	r.spareGrants = nil
 }
 
 // restart puts a transaction that has lost a conflict back where it was at from, but on newer data.

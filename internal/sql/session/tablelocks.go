@@ -184,6 +184,7 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 	if held != nil || !d.TableLocks.TryUse(&main.uses, c, l.process.Label) {
 		var err error
 		if awaited, err = d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, held, l.waiter(d)); err != nil {
+			main.waitedInVain = true
 			return lockError(err, c.Table)
 		}
 	}
@@ -193,10 +194,10 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 		return nil
 	}
 	main.tableReleases = releases
-	switch {
-	case main.begunBy == l.run.request && l.tx.replayable():
+	switch first := main.uses.Len() == 1 || main.waitedInVain; {
+	case (main.begunBy == l.run.request || first) && l.tx.replayable():
 		return errUnlocked
-	case awaited.BeganBefore(main.Seq()), main.begunBy == l.run.request && main.uses.Len() == 1:
+	case awaited.BeganBefore(main.Seq()), first:
 		return l.tx.seeLastHolder()
 	case len(awaited) > 0:
 		main.CatchUp() // unless what it has read has changed: then it keeps a snapshot from before the lock, as in MySQL

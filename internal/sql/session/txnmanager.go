@@ -274,7 +274,7 @@ func (tx *txnManager) abort() {
 	if tx.main != nil {
 		tx.main.Abort()
 	}
-	if tx.main != nil || tx.mode.Explicit() {
+	if tx.main != nil || tx.begun() {
 		tx.next = characteristics{}
 	}
 	tx.endAuxiliary()
@@ -320,7 +320,7 @@ func (tx *txnManager) forbidReplay() error {
 		return run.fail(errMustQueue)
 	}
 	tx.run.Add(rerun.Irreversible)
-	tx.run.retry = nil
+	tx.run.retry, tx.run.onlyTookLocks = nil, false
 	tx.waits.admission.Spare()
 	if tx.main != nil {
 		tx.advise(tx.main)

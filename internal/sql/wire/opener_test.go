@@ -28,6 +28,7 @@ func TestNothingCommitsBehindAnOpenerThatHasFailed(t *testing.T) {
 		"xa start 'x'": true, "set autocommit = 0, @x = interrupted()": true, "do interrupted(); begin": true,
 		badSet: false, "set @@session.autocommit = off, nonsense = 1": false, "start transaction nonsense": false,
 		"do nonsense; begin": false, "execute bad": false, "commit and chain nonsense": false,
+		"set autocommit = 1 - 1, nonsense = 1": false, "set autocommit = off, nonsense = @@autocommit = 1": false,
 		"call opens()": false, "call nests()": false, "call absent()": false, "execute absent": false, "set autocommit = nonsense": false,
 	} {
 		for _, ahead := range []bool{true, false} {
@@ -68,6 +69,7 @@ func TestAClientGoesOnAfterAnOpenerThatHasFailed(t *testing.T) {
 	c.expectAhead("1644 ok 1064 ok", "call ends()", strayInsert, "selec", strayInsert)
 	c.expectAhead("1064 50001 50001 ok", "begin nonsense", strayInsert, "commit", strayInsert)
 	c.expectAhead("1298 ok 50001", badSet, "rollback", strayInsert)
+	r.dialRaw().expectAhead("ok 1231 ok 50001", "begin", "set autocommit = nonsense", "rollback", strayInsert)
 	observer.expect("(9)", "select count(*) from t")
 }
 
