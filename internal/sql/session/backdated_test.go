@@ -40,3 +40,15 @@ func TestAForwardedSnapshotOfNoDatabaseHasNothingFromAfterTheLock(t *testing.T) 
 		t.Error("it shows a commit from after the lock")
 	}
 }
+
+func TestANamedLockBringsASnapshotOfNoDatabaseUpToDate(t *testing.T) {
+	withSlowLog(t, func(l *slowLog) {
+		worker := l.connect("start transaction with consistent snapshot")
+		time.Sleep(time.Microsecond)
+		l.connect("update d.capped set n = 1")
+		l.must(worker, "do get_lock('l', 0)")
+		if got := replyTo(worker, "select n from d.capped"); got != "[[1]]" {
+			l.Errorf("got %s", got)
+		}
+	})
+}

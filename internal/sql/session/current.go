@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
@@ -46,6 +47,7 @@ func (tx *txnManager) expectCurrent() {
 // seeLastHolder follows the grant of a named lock, and a wait for LOCK TABLES. Package txn does the same for a row's lock.
 // From then on the transaction reads all that has been committed so far, or checkCurrent fails it.
 func (tx *txnManager) seeLastHolder() error {
+	tx.askedAt = time.Time{}
 	for t := range tx.all {
 		if err := t.ExpectCurrentFromNow(); err != nil {
 			return tx.run.fail(errMissedCommit)
