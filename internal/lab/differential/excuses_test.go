@@ -52,7 +52,6 @@ var excuses = []excuse{
 	{`^(day|dayofmonth|month|quarter|year|extract)\(|^date_format`, `^(0|\(1 = 0\)) `, weGiveNull},
 	{`\$t|^(subtime|extract)`, `^'-1e1'`, mySQLIsNull},
 	{`>= c37`, `^'256\.1\.1\.1'`, ``},
-	{`^timediff\(\$t`, `as date\)`, weGiveNull},
 	{`^soundex`, `^unhex`, ``},
 	// Nor does anything define how a date, a TIME or a literal of bits rounds, or how a TIME or a date compares with something else.
 	{`^(round|format)\(`, `^b'|\.(5|250)' as `, `^\("(70|102031|19\.991.*)"\)`},
