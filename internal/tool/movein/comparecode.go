@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/varvedb/varve/internal/sql/account"
-	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/wording"
 )
 
 // compareCode is for a view, a trigger or a routine. The source rewords a view, so Varve's is replaced unless it has the same text.
@@ -52,47 +49,12 @@ func (t *target) spellMode(ctx context.Context, mode string) (string, error) {
 
 const definer = "its definer"
 
-// codeFacts edits the text as Varve does when it stores or shows it.
 func codeFacts(o object, database string) (facts, error) {
-	mode := sql.NewSqlModeFromString(o.sqlMode)
-	ofVariables, err := catalog.ParseCollation(cmp.Or(o.databaseCollation, o.collation))
-	if err != nil {
-		return nil, err
-	}
-	st, err := parse.ParseOne(o.create, mode.ParserOptions())
-	for _, edit := range []func() (string, error){
-		func() (string, error) { return st.Unqualified(database) },
-		func() (string, error) { return st.Normalize().Apply(st.Text), nil },
-		func() (string, error) { return st.DeclaringCollation(ofVariables), nil },
-	} {
-		if err == nil {
-			o.create, err = edit()
-		}
-		if err == nil {
-			st, err = parse.ParseOne(o.create, mode.ParserOptions())
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
+	code, err := wording.Read(o.create, database, o.sqlMode, cmp.Or(o.databaseCollation, o.collation))
 	normalized := func(text string) string { return o.lex(text).normalized() }
-	parts := st.Parts()
-	all := facts{"its text": normalized(parts.Body), "the list of its parameters": normalized(parts.Parameters), "its collation": o.collation, definer: st.Header().User}
-	switch ddl := st.AST.(*sqlparser.DDL); {
-	case ddl.ViewSpec != nil:
-		all["its heading"] = strings.ToLower(fmt.Sprint(ddl.ViewSpec.Algorithm, ddl.ViewSpec.Security, ddl.ViewSpec.Columns, parts.CheckOption))
-		return all, nil
-	case ddl.TriggerSpec != nil:
-		all["its turn"] = catalog.Fold(fmt.Sprintf("number %s %s %s on %s", o.turn, ddl.TriggerSpec.Time, ddl.TriggerSpec.Event, o.table))
-	default:
-		c := parse.CharacteristicsOf(ddl.ProcedureSpec.Characteristics)
-		all["its heading"] = fmt.Sprintf("%q", inThreeBytes(normalized(c.Text())))
-		if _, result := parse.Signature(ddl.ProcedureSpec); result != nil {
-			var t sql.Type
-			t, err = bind.DeclaredType(*result, ofVariables)
-			all["its result"] = fmt.Sprint(t)
-		}
-	}
-	all["its sql_mode"] = mode.String()
-	return all, err
+	return facts{
+		"its text": normalized(code.Body), "the list of its parameters": normalized(code.Parameters), "its result": code.Result,
+		"its heading": strconv.Quote(inThreeBytes(normalized(code.Heading))), "its turn": catalog.Fold("number " + o.turn + " on " + o.table),
+		"its collation": o.collation, "its sql_mode": code.SQLMode, definer: code.Definer,
+	}, err
 }

@@ -9,13 +9,12 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/go-mysql-org/go-mysql/replication"
 
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/inbound"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/wording"
 )
 
 // definition is DDL from the log, with the settings that it ran under.
@@ -102,7 +101,7 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	def.foreignKeyChecks = status.flags&noForeignKeyChecks == 0 && s.at(1).Is("table") // other code may have a definer who has no grants here yet
 	if err := r.spellSettings(ctx, def, status); err != nil {
 		return nil, ofSource(err)
-	} else if !r.isOurs(s.current) && def.readsCurrentDatabase() {
+	} else if !r.isOurs(s.current) && wording.ReadsCurrentDatabase(def.Text, def.sqlMode) {
 		return nil, errSpans(text)
 	}
 	if r.isMariaDB() {
@@ -115,26 +114,6 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	}
 	def.Text = castingTo(def.collation, def.lexed())
 	return def, nil
-}
-
-// readsCurrentDatabase reports whether it makes a view that names a table with no database. Only in a view does that mean the session's.
-func (d *definition) readsCurrentDatabase() bool {
-	st, err := parse.ParseOne(d.Text, sql.NewSqlModeFromString(d.sqlMode).ParserOptions())
-	if err != nil || st.Header().Object != parse.ViewObject { // Varve will say what is wrong with it
-		return false
-	}
-	defined, unqualified := []string{"dual"}, []string{}
-	parse.Inspect(st.AST, func(node any) {
-		switch node := node.(type) {
-		case sqlparser.CommonTableExpr:
-			defined = append(defined, node.As.String())
-		case sqlparser.AliasedTableExpr:
-			if table, ok := node.Expr.(sqlparser.TableName); ok && table.DbQualifier.IsEmpty() {
-				unqualified = append(unqualified, table.Name.String())
-			}
-		}
-	})
-	return slices.ContainsFunc(unqualified, func(name string) bool { return !slices.Contains(defined, name) })
 }
 
 // checkForeignWrite passes over a statement that has written rows only if it cannot have reached the database: by name, or through another's code.

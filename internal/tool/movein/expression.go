@@ -9,10 +9,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/wording"
 	"github.com/varvedb/varve/internal/tool/importer"
 )
 
@@ -29,11 +28,7 @@ func (s statement) valueAt(i int) string {
 		value = string(raw)
 	}
 	if name := strings.ToLower(s.at(i - 1).Text); parse.IsIntroducer(s.at(i-1)) && !readsAsUTF8(name[1:]) {
-		if charset, _ := sql.ParseCharacterSet(name[1:]); charset.Encoder() != nil {
-			if decoded, ok := charset.Encoder().Decode([]byte(value)); ok {
-				return string(decoded)
-			}
-		}
+		return wording.Decode(value, name[1:])
 	}
 	return value
 }
