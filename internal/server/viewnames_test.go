@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
@@ -35,6 +36,7 @@ var viewsThatLeaveOutTables = []struct{ query, want string }{
 	{"(select id n, id from customer, blocked order by id limit 2) order by id desc limit 1", "2"},
 	{"select n from customer, lateral (select id n from blocked) d", "1,2,3"},
 	{"select n from customer, blocked, json_table(json_array(id), '$[*]' columns (n int path '$')) j", "1,2,3"},
+	{"select id n, id as amount from customer order by -amount limit 1", "3"},
 	{"select default(name) n from customer, blocked where id = 1", "none"},
 	{"select id n from customer, blocked where match (name) against ('bob')", "2"},
 }
@@ -86,4 +88,20 @@ func TestAnEarlierViewKeepsItsMeaningWhenAViewUnderItIsReplaced(t *testing.T) {
 	}))
 	root.run("create temporary table items (other int); alter view sold as select 1 as item, 1 as id")
 	root.expect("select `count(*)` from v", "1")
+}
+
+// MySQL would refuse a dump that has such a name as an alias.
+func TestALongExpressionInAViewGetsMySQLsName(t *testing.T) {
+	p, _ := startTenants(t)
+	root := logIn(t, p, "root", "shop")
+	long := "max(id" + strings.Repeat(" + 0", 20) + ")"
+	query := fmt.Sprintf("select (select %s from items) as most, %[1]s from items", long)
+	must(t, p.StoreAsEarlier(t.Context(), "shop", map[string]any{
+		string(catalog.EntryKey("old")): catalog.Entry{View: &catalog.View{Name: "old", Select: query, Create: "create view old as " + query}},
+	}))
+	root.run(fmt.Sprintf("create view new as %s; create view derived as select * from (%[1]s) d; alter table items add more int", query))
+	for view, want := range map[string]string{"new": "Name_exp_2", "derived": "Name_exp_2", "old": long} {
+		root.expect(fmt.Sprintf("select most = `%s` from %s", want, view), "1")
+	}
+	root.expect("select group_concat(table_name) from information_schema.views where view_definition like '%`max(%'", "old")
 }

@@ -9,4 +9,7 @@
 - **Cost.** Those statements scan the catalog once. `SHOW CREATE VIEW` shows the qualified text, as MySQL's does. A view has one more optional field, which 0.3.0 ignores.
 - **Wrong guess.** I began by having `varve upgrade` rewrite old views. That comes too late for DDL during a roll, misses restores to earlier times, and fails on a read-only database.
 - **A bug in the fix**, found by CI's promise check. The scan for old views committed its own transaction, which waited out a whole outage, whatever `varve_store_timeout` said. It is now aborted. `TestChangesOfNamesAndAccountsObeyTheStoreTimeout` shows it.
-- **Not covered.** An alias that is used inside a larger expression of `ORDER BY` or `GROUP BY`, or in a subquery, stays a bare name, as in MySQL's own stored text. DDL that an owner of 0.3.0 runs during a roll has that release's fault.
+- **Three more.** CI found that a copy of a 0.1.0 database kept its source's name in a view, which is recognised by the source's text. A rewritten view now keeps that text (`TestEveryReleasesBucketMigratesWhole`).
+  An independent tester found that MySQL refused a dump whose added alias was over 64 characters. Such an item is now `Name_exp_N`, as in MySQL (`TestALongExpressionInAViewGetsMySQLsName`).
+  The same tester found that a column's alias inside `ORDER BY ABS(alias)` could still be captured. I had assumed that MySQL leaves it bare too.
+- **Not covered.** An expression's alias inside a larger expression, or any alias in a subquery, stays a bare name; the tester saw MySQL change or fail there too. An older view's own long column name is kept, and MySQL then refuses its dump. DDL that an owner of 0.3.0 runs during a roll has that release's fault.

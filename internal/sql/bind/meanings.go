@@ -1,7 +1,10 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -14,25 +17,43 @@ import (
 
 // Meanings is all that a view's text leaves to the columns that its tables have at the moment.
 type Meanings struct {
-	Stars  map[*sqlparser.StarExpr][]plan.Result
-	Tables map[*sqlparser.ColName]string                 // the alias that a column's name leaves out
-	Keys   map[*sqlparser.ColName]int                    // the position, from 1, of the item that a key of GROUP BY names
-	Joins  map[*sqlparser.JoinTableExpr][][2]plan.Result // what USING or NATURAL compares
-	Items  map[*sqlparser.AliasedExpr]string             // the name that a selected expression takes from its text
+	Stars   map[*sqlparser.StarExpr][]plan.Result
+	Columns map[*sqlparser.ColName]plan.Result            // what a name without a table stands for
+	Keys    map[*sqlparser.ColName]int                    // the position, from 1, of the item that a key of GROUP BY names
+	Joins   map[*sqlparser.JoinTableExpr][][2]plan.Result // what USING or NATURAL compares
+	Items   map[*sqlparser.AliasedExpr]string             // the name that a selected expression takes from its text
+	// Renamed has the name that an item takes instead, if its text is too long for MySQL to accept as an alias.
+	Renamed map[*sqlparser.AliasedExpr]string
+
+	mayRename func(name string) bool
 }
 
-// MeaningsOf binds a view of options.Database, with no regard to privileges or to temporary tables.
-func MeaningsOf(ctx *sql.Context, catalog Catalog, view *View, options Options) (_ *Meanings, err error) {
+// MeaningsOf binds a view of options.Database, with no regard to privileges or to temporary tables. If it is inUse, its own columns keep their names.
+func MeaningsOf(ctx *sql.Context, catalog Catalog, view *View, inUse bool, options Options) (*Meanings, error) {
+	asWritten, columns, err := meaningsOf(ctx, catalog, view, options, func(string) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	renamed, _, err := meaningsOf(ctx, catalog, view, options, func(name string) bool {
+		return !inUse || !slices.ContainsFunc(columns, func(c *column) bool { return c.name == name })
+	})
+	if err != nil { // the query itself uses one of those names
+		return asWritten, nil
+	}
+	return renamed, nil
+}
+
+func meaningsOf(ctx *sql.Context, catalog Catalog, view *View, options Options, mayRename func(string) bool) (_ *Meanings, _ []*column, err error) {
 	defer sqlerr.Catch(&err)
 	m := &Meanings{
-		Stars: map[*sqlparser.StarExpr][]plan.Result{}, Tables: map[*sqlparser.ColName]string{}, Keys: map[*sqlparser.ColName]int{},
+		Stars: map[*sqlparser.StarExpr][]plan.Result{}, Columns: map[*sqlparser.ColName]plan.Result{}, Keys: map[*sqlparser.ColName]int{},
 		Joins: map[*sqlparser.JoinTableExpr][][2]plan.Result{}, Items: map[*sqlparser.AliasedExpr]string{},
+		Renamed: map[*sqlparser.AliasedExpr]string{}, mayRename: mayRename,
 	}
 	b, top := newBinder(ctx, catalog, options)
 	top.confined, top.trusted, top.views, top.meanings = true, true, []string{""}, m
 	b.build.Collation = view.Collations.OfLiterals(ctx.GetCollation())
-	b.query(top, view.Query)
-	return m, nil
+	return m, b.query(top, view.Query).columns, nil
 }
 
 // The methods of a nil Meanings do nothing.
@@ -43,16 +64,39 @@ func (m *Meanings) noteStar(star *sqlparser.StarExpr, columns []*column) {
 	}
 }
 
-// noteName is for a name that has been resolved to e in scope s.
-func (m *Meanings) noteName(s *scope, name *sqlparser.ColName, e expr.Expr) {
+// noteName is for a name in block q that has been resolved to e in scope s. In its own block it may be an alias of a column.
+func (m *Meanings) noteName(q *block, s *scope, name *sqlparser.ColName, e expr.Expr) {
 	found, isColumn := e.(*expr.Column)
 	if m == nil || !isColumn || !name.Qualifier.IsEmpty() {
 		return
 	}
 	for _, c := range s.visible.columns {
-		if c.ID == found.ID && name.Name.EqualString(c.name) && slices.Contains(s.visible.sources, c.source) && c.source.alias != parse.ImpliedAlias {
-			m.Tables[name] = c.source.alias
+		if c.ID == found.ID && (q == s.block || name.Name.EqualString(c.name)) && slices.Contains(s.visible.sources, c.source) && c.source.alias != parse.ImpliedAlias {
+			m.Columns[name] = plan.Result{Alias: c.source.alias, Name: cmp.Or(asReferenced(name, c), c.name)}
 		}
+	}
+}
+
+// asReferenced returns a column's name as a reference has it, since that names an item, or "" if the reference is by an alias.
+func asReferenced(name *sqlparser.ColName, c *column) string {
+	if name.Name.EqualString(c.name) {
+		return name.Name.String()
+	}
+	return ""
+}
+
+// noteItem is for the newest item of a block.
+func (m *Meanings) noteItem(q *block, ast *sqlparser.AliasedExpr) {
+	const maxAliasRunes = 64
+	if _, isName := unwrap(ast.Expr).(*sqlparser.ColName); m == nil || isName || !ast.As.IsEmpty() {
+		return
+	}
+	it := q.items[len(q.items)-1]
+	if utf8.RuneCountInString(it.name) > maxAliasRunes && m.mayRename(it.name) {
+		it.name = "Name_exp_" + strconv.Itoa(len(q.items))
+		m.Renamed[ast] = it.name
+	} else {
+		m.Items[ast] = it.name
 	}
 }
 
@@ -71,15 +115,8 @@ func (m *Meanings) noteBlock(q *block) {
 	if m == nil {
 		return
 	}
-	for _, selected := range q.ast.SelectExprs {
-		if it, ok := selected.(*sqlparser.AliasedExpr); ok && it.As.IsEmpty() {
-			if _, isName := unwrap(it.Expr).(*sqlparser.ColName); !isName {
-				m.Items[it] = itemName(it)
-			}
-		}
-	}
 	for _, key := range q.ast.GroupBy {
-		if name, ok := unwrap(key).(*sqlparser.ColName); ok && name.Qualifier.IsEmpty() && m.Tables[name] == "" {
+		if name, ok := unwrap(key).(*sqlparser.ColName); ok && name.Qualifier.IsEmpty() && m.Columns[name].Alias == "" {
 			if i := slices.IndexFunc(q.items, func(it *item) bool { return it.answersTo(name, true) }); i >= 0 {
 				m.Keys[name] = i + 1
 			} else if it := q.onlySelected(name); it != nil {

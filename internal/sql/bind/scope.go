@@ -145,14 +145,14 @@ func (b *binder) resolve(s *scope, name *sqlparser.ColName) expr.Expr {
 	}
 	for at := s; at != nil; at = at.outer {
 		if e := b.resolveIn(at, name, at.block != s.block); e != nil {
-			s.meanings.noteName(at, name, e)
+			s.meanings.noteName(s.block, at, name, e)
 			return e
 		}
 	}
 	// MySQL's HAVING knows only what is selected or grouped by. It does no harm to know the rest.
 	for at := s; at != nil; at = at.outer {
 		if c := at.visible.find(name, s.block.clause); c != nil {
-			s.meanings.noteName(at, name, c.Column)
+			s.meanings.noteName(s.block, at, name, c.Column)
 			return b.use(at, c)
 		}
 	}

@@ -233,6 +233,7 @@ func (b *binder) selectList(s *scope, list sqlparser.SelectExprs) {
 			}
 		case *sqlparser.AliasedExpr:
 			q.items = append(q.items, b.selectItem(s, selected))
+			s.meanings.noteItem(q, selected)
 		default:
 			refuse("This is not supported in a select list: %.80s", sqlparser.String(selected))
 		}

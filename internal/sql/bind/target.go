@@ -179,7 +179,7 @@ func (b *binder) defaultOf(s *scope, name *sqlparser.ColName) expr.Expr {
 		s = s.outer
 	}
 	c := columnNamed(s.visible, name)
-	s.meanings.noteName(s, name, c.Column)
+	s.meanings.noteName(s.block, s, name, c.Column)
 	var value expr.Expr
 	if table, ok := c.table.(plan.Writable); ok {
 		value = must(table.Default(b.ctx, c.ordinal))

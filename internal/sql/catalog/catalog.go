@@ -58,6 +58,8 @@ type View struct {
 	MadeIn  string  `json:"madeIn,omitempty"` // as in Routine
 	// Explicit says that its text names the table of every column, so that no later column can change its meaning.
 	Explicit bool `json:"explicit,omitempty"`
+	// Was is Create as an earlier release stored it, if it has been made Explicit since. A copy's code is recognised by that.
+	Was string `json:"was,omitempty"`
 	Collations
 }
 

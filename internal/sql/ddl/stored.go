@@ -180,7 +180,7 @@ func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
 		}
 	})
 	c.authorizeMaker(must(c.host.Bind(c.ctx, spec.ViewExpr, c.options(), nil)).Privileges)
-	maps.Copy(c.edits, explicit(c.st, must(bind.MeaningsOf(c.ctx, c.host.Catalog(false), bind.ViewOf(spec, catalog.Collations{}), c.options()))))
+	maps.Copy(c.edits, explicit(c.st, must(bind.MeaningsOf(c.ctx, c.host.Catalog(false), bind.ViewOf(spec, catalog.Collations{}), false, c.options()))))
 	c.dropModes()
 }
 

@@ -31,8 +31,8 @@ func explicit(st *parse.Statement, m *bind.Meanings) parse.Edits {
 		}
 		edits[at] = list
 	}
-	for name, table := range m.Tables {
-		edits[st.Places[name]] = spellResult(plan.Result{Alias: table, Name: name.Name.String()})
+	for name, column := range m.Columns {
+		edits[st.Places[name]] = spellResult(column)
 	}
 	for key, position := range m.Keys {
 		edits[st.Places[key]] = strconv.Itoa(position)
@@ -43,6 +43,9 @@ func explicit(st *parse.Statement, m *bind.Meanings) parse.Edits {
 		edits[at] = setApart(st.Text, at, text)
 	}
 	keepItemNames(st, m.Items, edits)
+	for item, name := range m.Renamed {
+		addAlias(st.Places[item], name, edits)
+	}
 	return edits
 }
 
@@ -70,9 +73,13 @@ func keepItemNames(st *parse.Statement, names map[*sqlparser.AliasedExpr]string,
 	for item, name := range names {
 		at := st.Places[item]
 		if i, _ := slices.BinarySearch(starts, at.Start); i < len(starts) && starts[i] < at.End {
-			edits[parse.Extent{Start: at.End, End: at.End}] = " AS " + quoteName(name)
+			addAlias(at, name, edits)
 		}
 	}
+}
+
+func addAlias(item parse.Extent, name string, edits parse.Edits) {
+	edits[parse.Extent{Start: item.End, End: item.End}] = " AS " + quoteName(name)
 }
 
 // setApart adds the spaces without which a replacement could run into its neighbours.
@@ -123,13 +130,14 @@ func (r *runner) makeExplicit(d *storage.Database, view *catalog.View) bool {
 	options := sql.NewSqlModeFromString(view.SQLMode).ParserOptions()
 	st := must(parse.ParseOne(view.Create, options))
 	tables := &watchedCatalog{Catalog: r.host.Catalog(true)}
-	meanings, err := bind.MeaningsOf(r.ctx, tables, bind.ViewOf(st.AST.(*sqlparser.DDL).ViewSpec, view.Collations), bind.Options{Database: d.Name(), Describing: true})
+	meanings, err := bind.MeaningsOf(r.ctx, tables, bind.ViewOf(st.AST.(*sqlparser.DDL).ViewSpec, view.Collations), true, bind.Options{Database: d.Name(), Describing: true})
 	check(cmp.Or(tables.failure, r.ctx.Err()))
 	if err != nil {
 		return false
 	}
 	st = must(parse.ParseOne(explicit(st, meanings).Apply(st.Text), options))
 	ddl := st.AST.(*sqlparser.DDL)
+	view.Was = view.Create
 	view.Create, view.Select, view.Explicit = st.Text, st.Text[ddl.SubStatementPositionStart:ddl.SubStatementPositionEnd], true
 	return true
 }

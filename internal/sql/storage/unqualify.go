@@ -45,7 +45,7 @@ func (o *Outline) textOf(c storedCode) (string, error) {
 		var e catalog.Entry
 		err = catalog.Decode(stored, &e)
 		if e.View != nil {
-			return e.View.Create, err
+			return cmp.Or(e.View.Was, e.View.Create), err
 		}
 	case catalog.Procedures.Contains(c.key):
 		routines = make([]catalog.Routine, 1)
