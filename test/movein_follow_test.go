@@ -13,7 +13,8 @@ func TestMovingInGivesDDLTheSourcesMeaning(t *testing.T) {
 			"reference": `CREATE TABLE child (id INT, p INT REFERENCES t (id) ON DELETE CASCADE); ALTER TABLE child ADD q INT REFERENCES t (id) ON DELETE SET NULL FIRST;
 				INSERT INTO child VALUES (1, 1, 1); DELETE FROM t`,
 			"indexes": `CREATE TABLE child (a INT, b INT, FOREIGN KEY (b) REFERENCES t (id), FOREIGN KEY named (a) REFERENCES t (id));
-				ALTER TABLE child ADD INDEX (b, a); ALTER TABLE child ADD INDEX (b); ALTER TABLE child DROP INDEX b_2`,
+				ALTER TABLE child ADD INDEX (b, a); ALTER TABLE child ADD INDEX (b); ALTER TABLE child DROP INDEX b_2;
+				ALTER TABLE child ADD CONSTRAINT gone FOREIGN KEY (b) REFERENCES t (id); ALTER TABLE child DROP FOREIGN KEY gone`,
 			"casts": "SET NAMES latin1; ALTER TABLE t ADD s CHAR(2) DEFAULT '\xe9', ADD n INT AS (LENGTH(CAST(s AS CHAR(2))))",
 			"deletes": `CREATE TABLE child (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE); INSERT INTO child VALUES (1, 1), (2, 1);
 				DELETE t, child FROM t JOIN child ON p = t.id WHERE t.id = 1`,

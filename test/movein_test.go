@@ -27,12 +27,13 @@ type oldServer struct {
 	address string
 	mariaDB bool
 	restart func() // nil for MariaDB
+	user    string // the importer's
 }
 
 func startOldMySQL(t *testing.T, flags ...string) oldServer {
 	need(t, oracleProgram("mysqld"))
 	r := startReplica(t, append(flags, "--default-time-zone=+05:30", "--log-bin=binlog", "--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci")...)
-	return oldServer{r.DB, net.JoinHostPort(r.host, r.port), false, r.restart}
+	return oldServer{r.DB, net.JoinHostPort(r.host, r.port), false, r.restart, "root"}
 }
 
 func startOldMariaDB(t *testing.T, flags ...string) oldServer {
@@ -52,7 +53,7 @@ func startOldMariaDBIn(t *testing.T, zone string, flags ...string) oldServer {
 	process.Env = append(os.Environ(), "TZ="+zone)
 	must(t, process.Start())
 	t.Cleanup(func() { process.Wait() })
-	old := oldServer{clustertest.Connect(t, address, ""), address, true, nil}
+	old := oldServer{clustertest.Connect(t, address, ""), address, true, nil, "root"}
 	eventually(t, "MariaDB has started", func() bool { return old.Ping() == nil })
 	return old
 }
@@ -92,7 +93,14 @@ func fromEachServer(t *testing.T, test func(t *testing.T, old oldServer, node st
 	for name, start := range map[string]func(*testing.T, ...string) oldServer{"MySQL": startOldMySQL, "MariaDB": startOldMariaDB} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, start(t, "--loose-gtid-mode=OFF", "--loose-enforce-gtid-consistency=OFF"), startLoneNode(t))
+			old := start(t, "--loose-gtid-mode=OFF", "--loose-enforce-gtid-consistency=OFF")
+			grant := regexp.MustCompile(`GRANT .* TO mover`).FindString(readFile(t, "../docs/moving-in.md"))
+			if old.mariaDB {
+				grant = strings.Replace(grant, "XA_RECOVER_ADMIN", "SLAVE MONITOR", 1)
+			}
+			execute(t, old, "CREATE USER mover;"+grant)
+			old.user = "mover"
+			test(t, old, startLoneNode(t))
 		})
 	}
 }
@@ -181,7 +189,7 @@ func (m *moving) varve(args ...string) *running {
 }
 
 func (m *moving) start(flags ...string) *running {
-	return m.varve(append([]string{"import", m.name, "--connections=3", "--from", "mysql://root@" + m.old.address + "/" + m.oldName}, flags...)...)
+	return m.varve(append([]string{"import", m.name, "--connections=3", "--from", "mysql://" + m.old.user + "@" + m.old.address + "/" + m.oldName}, flags...)...)
 }
 
 func (m *moving) status() (status inbound.Status) {

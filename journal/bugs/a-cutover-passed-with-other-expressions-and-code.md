@@ -7,3 +7,4 @@
 - **Test.** `TestMovingInComparesDefinitions`, `TestMovingInTakesWhatTheSourceChangesByItself`.
 - **Cost.** A query of the source for each expression of a table whose text differs, and a commit for each view that came by the log.
 - **Wrong guesses.** We expected a `FLOAT` default to stay as it was typed. Both sources round it to six digits at the table's next `ALTER`.
+  The tests ran as root, and so missed a setting that needs a privilege. A tester found the false alarms, and those that run with both sources now use the guide's grants.

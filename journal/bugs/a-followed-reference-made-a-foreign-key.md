@@ -6,3 +6,4 @@
 - **Fix.** The importer leaves it out of an older MySQL's DDL. Likewise a `CAST(x AS CHAR)` names the character set of its connection, and MariaDB's `FOREIGN KEY name` names its constraint.
 - **Test.** `TestMovingInGivesDDLTheSourcesMeaning`.
 - **Cost.** None.
+- **Wrong guesses.** The first version also named a `DROP FOREIGN KEY`, which stopped the import. A tester found that.

@@ -83,7 +83,7 @@ func fromMariaDB(s statement) string {
 	}
 	for _, clause := range clauses {
 		at := clause.find("foreign")
-		if index := clause.at(at + 2); index.Kind <= parse.Name && !index.Is("if") && !clause.has("constraint") {
+		if index := clause.at(at + 2); index.Kind <= parse.Name && !index.Is("if") && !clause.has("constraint", "drop") {
 			edits[before(clause.at(at))] = "CONSTRAINT " + index.Text + " "
 		}
 	}

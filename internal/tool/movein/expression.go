@@ -82,7 +82,10 @@ func (s *source) reword(ctx context.Context, table string, e statement) (string,
 		return "", err
 	}
 	defer conn.Close()
-	err = execute(ctx, conn, "SET sql_notes = 1, max_error_count = 1024", fmt.Sprintf("EXPLAIN /*M! EXTENDED */ SELECT %v AS e FROM %s AS t", printed(e), s.qualified(table)))
+	if err := execute(ctx, conn, "SET sql_notes = 1"); err != nil {
+		return "", err
+	}
+	err = execute(ctx, conn, fmt.Sprintf("EXPLAIN /*M! EXTENDED */ SELECT %v AS e FROM %s AS t", printed(e), s.qualified(table)))
 	if importer.CodeOf(err) != 0 && !isTransient(err) { // the source cannot have it
 		return asVarvePrints(e), nil
 	} else if err != nil {
