@@ -191,6 +191,7 @@ func (b *binder) aggregateFunction(s *scope, name string, args sqlparser.SelectE
 		fail(errArgumentCount.New("Incorrect parameter count in the call to native function '%s'", name))
 	}
 	b.contexts.expect(argumentsOf(args)[0], aggregateContexts[name], expr.InCall)
+	b.contexts.expectAny(argumentsOf(args)[0])
 	return must(b.build.Aggregate(name, b.arguments(s, args)))
 }
 

@@ -76,6 +76,13 @@ func (c *contexts) expect(ast sqlparser.Expr, t sql.Type, role expr.Role) sqlpar
 	return ast
 }
 
+// expectAny is for an argument that may have any type. Open arithmetic there keeps the types that were sent, and is not made a double.
+func (c *contexts) expectAny(ast sqlparser.Expr) {
+	if _, role := decidingOperands(unwrap(ast)); role == expr.InArithmetic {
+		c.expect(ast, c.build.TextType(), role)
+	}
+}
+
 // expectItems is for a query whose rows are assigned. It gives each open item the type of its target.
 func (c *contexts) expectItems(query sqlparser.SelectStatement, targets []sql.Type) {
 	switch query := query.(type) {
@@ -211,6 +218,7 @@ func (t translator) arguments(name string, list ...sqlparser.Expr) []expr.Expr {
 		if i < f.first {
 			wanted, role := t.argumentContext(name, i, letter)
 			t.expect(list[i], wanted, role)
+			t.expectAny(list[i])
 		}
 	}
 	return append(t.operands(list[:f.first]...), t.peers(f.role, nil, list[f.first:]...)...)
@@ -244,7 +252,7 @@ func (c *contexts) argumentContext(name string, position int, letter rune) (sql.
 		return types.Time, expr.AsSent
 	case letter == 'j':
 		return types.JSON, expr.InCall
-	case is("char_length character_length left right substring substr mid insert lpad rpad reverse repeat ltrim rtrim ord locate instr"):
+	case is("char_length character_length left right substring substr mid insert lpad rpad reverse repeat ltrim rtrim ord"):
 		return nil, expr.InCall // these count what was sent as bytes in bytes
 	case letter == 'S':
 		return c.build.TextType(), expr.InCall
