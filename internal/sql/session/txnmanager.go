@@ -170,12 +170,21 @@ func (tx *txnManager) saidReadOnly() bool {
 
 // admitSharer has a READ ONLY transaction upgraded before a query that locks rows.
 func (tx *txnManager) admitSharer(d *storage.Database, q *planner.Query) error {
-	if st := tx.run.statement; !tx.saidReadOnly() || tx.sharesRows || !q.CallsLocker() && (st.Kind == parse.Read || !st.Is(parse.Locks)) {
+	if st := tx.run.statement; !tx.saidReadOnly() || tx.sharesRows || !q.CallsLocker() && (st.Kind == parse.Read && !tx.run.midStatement() || !st.Is(parse.Locks)) {
 		return nil
 	} else if err := tx.needOwner(d, "FOR SHARE"); err != nil {
 		return err
+	} else if tx.main != nil && tx.replayable() {
+		return tx.run.fail(errMustUpgrade)
+	} else if tx.main != nil {
+		return sqlerr.Unsupported.New("This READ ONLY transaction has read rows and cannot be replayed, so it cannot lock any; begin it without READ ONLY")
 	}
-	return tx.run.fail(errMustUpgrade)
+	tx.sharesRows = true
+	if i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d }); i >= 0 { // it has read only the schema, for the plan
+		tx.auxiliary[i].Abort()
+		tx.auxiliary[i] = tx.beginOn(d)
+	}
+	return nil
 }
 
 // upgrade empties a transaction that has only read a snapshot, and makes it one that may lock rows of the same database and, unless it is read-only, write them.
