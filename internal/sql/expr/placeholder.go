@@ -184,8 +184,14 @@ func (h *Placeholder) read(ctx *sql.Context, x value) (_ value, did outcome) {
 	case h.T == nil:
 		return value{x.v, h.withAllPlaces(x)}, overrules
 	}
+	sent := x
 	x, did = h.convert(ctx, x)
+	becameText := kindOf(sent.t) == kindBytes && kindOf(x.t) == kindText // which counts as widening
 	switch {
+	case becameText && h.Overruled:
+		return sent, 0
+	case becameText:
+		return x, widened
 	case did == needsCast && (h.Role == InCast || h.staysText()):
 		return x, 0
 	case did == needsCast, kindOf(x.t).isString():
