@@ -13,4 +13,6 @@ An independent tester attacked [the history of names](a-recovery-had-the-names-a
 | The command of 0.3.0 ignored what a new node said was lacking. | The node refuses, unless the caller says that it will report that. | TestACallerThatWouldNotSayWhatIsLackingGetsNoAccounts |
 | The last round of a corrupt database that had been replaced failed every run. | It is printed, and fails only a recovery that needs it. | TestADroppedDatabaseThatIsCorruptFailsNoBackup |
 
+A later tester found a sibling of the second: a database that was renamed and then backed up alone gave its old name its later rows. It is now left out, and named (TestANameGetsNoRowsFromAfterItsDatabaseWasRenamed).
+
 The model missed the first two because it recovered only after a whole run. The wrong guess was that a database which has any backup has a usable one.

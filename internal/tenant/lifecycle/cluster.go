@@ -103,6 +103,9 @@ func (l lastRun) choose(ctx context.Context, d backup.Entry, into *Cluster) erro
 			return err
 		}
 		switch until := m.Periods.Until(); {
+		case until >= l.until && m.Name != d.Name:
+			into.Lacks = append(into.Lacks, fmt.Sprintf("the names and accounts are those of %v; %s has since been renamed %s, and was left out: give that time, or recover %[3]s alone", l.until, d.Name, m.Name))
+			return l.noticeSuccessor(ctx, d, into)
 		case until >= l.until || m.Name == d.Name && (i == 0 || until >= holders[i-1].Succeeded):
 			into.Databases = append(into.Databases, backup.Entry{Name: d.Name, ID: id})
 			if id != d.ID {

@@ -339,3 +339,16 @@ func TestANameWhoseHolderWasRenamedLeadsToNoEarlierTenant(t *testing.T) {
 		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: backup.End}, "second")
 	})
 }
+
+func TestANameGetsNoRowsFromAfterItsDatabaseWasRenamed(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.runBackup("", "", toTheEnd)
+		later()
+		r.must(r.Rename(r.ctx, "shop", "", "private", false))
+		r.backUp("private", false)
+		if c := r.cluster("", backup.End, "has since been renamed private"); len(c.Databases) > 0 {
+			t.Errorf("it has %v", c.Databases)
+		}
+	})
+}
