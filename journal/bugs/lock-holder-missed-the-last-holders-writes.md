@@ -14,5 +14,8 @@ A second tester found what the first version had missed:
   One that has only taken locks now does, and keeps them meanwhile. Those of its undone runs are released when it ends. A `CALL` is still not run again.
 - A read that was repeated after its wait for `LOCK TABLES` had timed out kept the snapshot of its first try. It now starts afresh, as does any first use of a table.
 
+A third found that a query which also asks `IS_FREE_LOCK` saw the locks of its undone run. It now gets 1213.
+Two cases stay open: a query that cannot run again still returns the row from before its wait, and an earlier statement's read can fail a query needlessly. Both need a record of each statement's own reads, which there is not.
+
 The record costs an allocation for each read, up to that bound, in read-only transactions of several statements and in queries that call stored functions. Other queries only set a flag.
 Test: `sql/wire/testdata/lastholder.txt`.

@@ -31,6 +31,7 @@ type execution struct {
 
 	onlyTookLocks bool     // it is Irreversible for no other reason, so it can run again if it keeps them meanwhile
 	grants        []func() // give those back
+	askedOfLocks  bool     // but not if it has, since it would then see those
 	readTooEarly  bool     // it had read, before one was granted, what has since changed
 
 	signalled procedure.Signalled

@@ -48,7 +48,7 @@ func (l *lockHost) Prepare(use lockset.Use) (undo func(), _ error) {
 	}
 	l.run.onlyTookLocks = undoable && use != lockset.Releases && !l.run.request.Statement.Is(parse.MayCommit|parse.CommitsItself)
 	if use == lockset.Asks { // a procedure's transaction may ask again, as no client has seen the answer
-		l.run.retry = retry
+		l.run.retry, l.run.askedOfLocks = retry, true
 	}
 	return func() { l.run.Effects = before }, l.tx.awaitPending() // the lock's next holder must see what a procedure did under it
 }

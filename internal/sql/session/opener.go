@@ -86,5 +86,13 @@ func (s *Session) runBehindOpener(ctx context.Context, req *request, stream func
 	if err == nil && (chooses || bounds && failed.opening == parse.OpensOne) {
 		s.opener = failedOpener{}
 	}
+	s.opener.noteBatchEnd(req)
 	return result, err
+}
+
+// noteBatchEnd takes a client to hear of a failed CALL, if the end of its transaction is the last that it has sent.
+func (f *failedOpener) noteBatchEnd(req *request) {
+	if _, ends := req.Statement.AST.(*parse.End); ends && f.opening == parse.MayOpen {
+		f.unheard = req.followedByAnother
+	}
 }

@@ -109,7 +109,7 @@ func (r *retrier) cure(ctx context.Context, from *retryPoint, err error) error {
 
 func (r *retrier) decide(from *retryPoint, err error) rerun.Action {
 	facts := rerun.Facts{Effects: r.run.Effects, Tries: from.tries + 1}
-	if r.run.onlyTookLocks && from.scope == ofStatement && errors.Is(sqlerr.Cause(err), errMissedCommit) {
+	if r.run.onlyTookLocks && !r.run.askedOfLocks && from.scope == ofStatement && errors.Is(sqlerr.Cause(err), errMissedCommit) {
 		facts.Effects &^= rerun.Irreversible
 	}
 	switch {

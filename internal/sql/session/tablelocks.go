@@ -184,7 +184,6 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 	if held != nil || !d.TableLocks.TryUse(&main.uses, c, l.process.Label) {
 		var err error
 		if awaited, err = d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, held, l.waiter(d)); err != nil {
-			main.waitedInVain = true
 			return lockError(err, c.Table)
 		}
 	}
@@ -194,7 +193,7 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 		return nil
 	}
 	main.tableReleases = releases
-	switch first := main.uses.Len() == 1 || main.waitedInVain; {
+	switch first := main.uses.Len() == 1; {
 	case (main.begunBy == l.run.request || first) && l.tx.replayable():
 		return errUnlocked
 	case awaited.BeganBefore(main.Seq()), first:

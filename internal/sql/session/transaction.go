@@ -65,7 +65,6 @@ type dbTxn struct {
 
 	uses          tablelock.Uses
 	begunBy       *request
-	waitedInVain  bool   // a wait for LOCK TABLES has failed, and may have left a snapshot from its middle
 	tableReleases uint64 // how many LOCK TABLES had ended before its snapshot was taken
 	keepsSnapshot bool   // the client asked for it, WITH CONSISTENT SNAPSHOT
 }

@@ -70,6 +70,9 @@ func TestAClientGoesOnAfterAnOpenerThatHasFailed(t *testing.T) {
 	c.expectAhead("1064 50001 50001 ok", "begin nonsense", strayInsert, "commit", strayInsert)
 	c.expectAhead("1298 ok 50001", badSet, "rollback", strayInsert)
 	r.dialRaw().expectAhead("ok 1231 ok 50001", "begin", "set autocommit = nonsense", "rollback", strayInsert)
+	pooled := r.dialRaw()
+	pooled.expectAhead("ok 1644 ok", "begin", "call nests()", "rollback")
+	pooled.expectAhead("[9]", "select count(*) from t")
 	observer.expect("(9)", "select count(*) from t")
 }
 
