@@ -148,7 +148,7 @@ func (h *routineHost) arguments(ctx *sql.Context, req *request, ast *sqlparser.C
 		}
 		if n := parse.Placeholder(ast.Params[i]); 0 < n && n <= len(values) { // as most are, and they need no plan
 			args[i] = procedure.Variable{Value: values[n-1], Type: types[n-1], Padding: expr.Padding{Exact: true}}
-		} else if args[i], _, err = h.queries.evaluateVariable(ctx, forParameter(req, p), &ast.Params[i], false); err != nil {
+		} else if args[i], _, err = h.queries.evaluateVariable(ctx, forParameter(req, p), &ast.Params[i], req.Statement.IsPrepared()); err != nil {
 			return nil, err
 		}
 		if err := reserved.Add(ctx, procedure.ChargeFor(args[i].Value)); err != nil {
