@@ -14,13 +14,16 @@ import (
 func startHang(t *testing.T, from, to *rpc.Network) (failed <-chan error, abandoned <-chan struct{}) {
 	arrived, ended, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	const service = "stay"
+	dialled := make(chan struct{})
 	to.Handle(service, func(ctx context.Context, c *rpc.Conn) {
+		<-dialled // or a failure could close the connection before its caller has it
 		to.CloseOnFailure(c)
 		close(arrived)
 		c.Receive()
 		close(ended)
 	})
 	c, err := from.Dial(t.Context(), to.Self(), service)
+	close(dialled)
 	if err != nil {
 		t.Fatal(err)
 	}
