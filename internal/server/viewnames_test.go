@@ -104,4 +104,17 @@ func TestALongExpressionInAViewGetsMySQLsName(t *testing.T) {
 		root.expect(fmt.Sprintf("select most = `%s` from %s", want, view), "1")
 	}
 	root.expect("select group_concat(table_name) from information_schema.views where view_definition like '%`max(%'", "old")
+	root.run(fmt.Sprintf("create view both_long as select (select %s from items), d.* from (select %[1]s from items) d", long))
+}
+
+func TestAnEarlierViewKeepsItsMeaningWhateverTheModeOfTheAlteration(t *testing.T) {
+	p, _ := startTenants(t)
+	root := logIn(t, p, "root", "shop")
+	root.run("create table sold (item int); insert into sold values (1)")
+	const query = "select id, count(*) as found from items where exists (select 1 from sold where item = id)"
+	must(t, p.StoreAsEarlier(t.Context(), "shop", map[string]any{
+		string(catalog.EntryKey("v")): catalog.Entry{View: &catalog.View{Name: "v", Select: query, Create: "create view v as " + query}},
+	}))
+	root.run("alter table sold add id int; set sql_mode = ''")
+	root.expect("select found from v", "1")
 }

@@ -12,4 +12,5 @@
 - **Three more.** CI found that a copy of a 0.1.0 database kept its source's name in a view, which is recognised by the source's text. A rewritten view now keeps that text (`TestEveryReleasesBucketMigratesWhole`).
   An independent tester found that MySQL refused a dump whose added alias was over 64 characters. Such an item is now `Name_exp_N`, as in MySQL (`TestALongExpressionInAViewGetsMySQLsName`).
   The same tester found that a column's alias inside `ORDER BY ABS(alias)` could still be captured. I had assumed that MySQL leaves it bare too.
+- **And two more**, from independent testers. An old view that broke the `ONLY_FULL_GROUP_BY` of the altering session was taken for invalid, and skipped (`TestAnEarlierViewKeepsItsMeaningWhateverTheModeOfTheAlteration`). Two items could both become `Name_exp_1`; they now keep their long names.
 - **Not covered.** An expression's alias inside a larger expression, or any alias in a subquery, stays a bare name; the tester saw MySQL change or fail there too. An older view's own long column name is kept, and MySQL then refuses its dump. DDL that an owner of 0.3.0 runs during a roll has that release's fault.

@@ -135,6 +135,7 @@ type binder struct {
 	starred      int   // the columns that * has stood for
 	unheldBytes  int64 // see charge
 
+	onlyNames        bool // see MeaningsOf: whoever reads the view may have a laxer sql_mode
 	changes          bool // as it runs, the statement changes rows or the session
 	countsOnNoChange bool // a stored function was bound before that was known
 }

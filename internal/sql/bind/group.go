@@ -345,7 +345,7 @@ func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []pla
 		above = append(above, plan.Assignment{ID: call.id, Value: must(b.build.Compare(expr.GreaterOrEqual, q.rollup, integer(len(q.keys)-i)))})
 	}
 	b.noteGroup(node)
-	if sql.LoadSqlMode(b.ctx).OnlyFullGroupBy() {
+	if sql.LoadSqlMode(b.ctx).OnlyFullGroupBy() && !b.onlyNames {
 		b.checkGrouped(q, node, b.ungrouped(q, *having, order).Minus(q.anyValue))
 	}
 	return project(node, above)

@@ -37,7 +37,7 @@ func MeaningsOf(ctx *sql.Context, catalog Catalog, view *View, inUse bool, optio
 	renamed, _, err := meaningsOf(ctx, catalog, view, options, func(name string) bool {
 		return !inUse || !slices.ContainsFunc(columns, func(c *column) bool { return c.name == name })
 	})
-	if err != nil { // the query itself uses one of those names
+	if err != nil { // the query itself uses one of those names, or two would be alike
 		return asWritten, nil
 	}
 	return renamed, nil
@@ -53,7 +53,12 @@ func meaningsOf(ctx *sql.Context, catalog Catalog, view *View, options Options, 
 	b, top := newBinder(ctx, catalog, options)
 	top.confined, top.trusted, top.views, top.meanings = true, true, []string{""}, m
 	b.build.Collation = view.Collations.OfLiterals(ctx.GetCollation())
-	return m, b.query(top, view.Query).columns, nil
+	b.onlyNames = true
+	rel := b.query(top, view.Query)
+	if len(m.Renamed) > 0 {
+		columnNames(rel, view.Columns) // which must still differ
+	}
+	return m, rel.columns, nil
 }
 
 // The methods of a nil Meanings do nothing.
