@@ -345,8 +345,12 @@ func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []pla
 		above = append(above, plan.Assignment{ID: call.id, Value: must(b.build.Compare(expr.GreaterOrEqual, q.rollup, integer(len(q.keys)-i)))})
 	}
 	b.noteGroup(node)
-	if sql.LoadSqlMode(b.ctx).OnlyFullGroupBy() && !b.onlyNames {
+	if b.wantsFullGroupBy() {
 		b.checkGrouped(q, node, b.ungrouped(q, *having, order).Minus(q.anyValue))
 	}
 	return project(node, above)
+}
+
+func (b *binder) wantsFullGroupBy() bool {
+	return sql.LoadSqlMode(b.ctx).OnlyFullGroupBy() && !b.onlyNames
 }

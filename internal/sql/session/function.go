@@ -41,11 +41,6 @@ func (s *Session) runAsWrite(ctx context.Context, req *request, sent *parse.Stat
 // RanAsWrite reports whether the last statement may have written, whether or not its syntax says so.
 func (s *Session) RanAsWrite() bool { return s.ranAsWrite }
 
-// sparesLocks reports whether the transaction is on a snapshot only because its statements seemed to need no lock.
-func (tx *txnManager) sparesLocks() bool {
-	return tx.mode == txnmode.Snapshot || tx.mode == txnmode.Reading && !tx.defaultReadOnly()
-}
-
 // admitWriter comes before a plan that calls a function which may write.
 func (tx *txnManager) admitWriter() error {
 	switch run := tx.run; {

@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -112,7 +113,7 @@ func (r *queryRunner) execute(q *planner.Query, env *expr.Env, yield func() erro
 
 // enter makes the database whose rows a plan uses the transaction's main one.
 func (r *queryRunner) enter(q *planner.Query, env *expr.Env) error {
-	if q.CallsWriter || q.CallsLocker() && r.tx.sparesLocks() {
+	if q.CallsWriter || q.CallsLocker() && r.tx.mode == txnmode.Snapshot {
 		if err := r.tx.admitWriter(); err != nil {
 			return err
 		}

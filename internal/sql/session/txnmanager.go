@@ -164,13 +164,13 @@ func (tx *txnManager) backdating(d *storage.Database) (to txn.Backdating) {
 	return to
 }
 
-func (tx *txnManager) saidReadOnly() bool {
-	return tx.mode.SaidReadOnly() || tx.mode == txnmode.Reading && tx.defaultReadOnly()
+func (tx *txnManager) onlyReads() bool {
+	return tx.mode.SaidReadOnly() || tx.mode == txnmode.Reading
 }
 
 // admitSharer has a READ ONLY transaction upgraded before a query that locks rows.
 func (tx *txnManager) admitSharer(d *storage.Database, q *planner.Query) error {
-	if st := tx.run.statement; !tx.saidReadOnly() || tx.sharesRows || !q.CallsLocker() && (st.Kind == parse.Read && !tx.run.midStatement() || !st.Is(parse.Locks)) {
+	if st := tx.run.statement; !tx.onlyReads() || tx.sharesRows || !q.CallsLocker() && (st.Kind == parse.Read && !tx.run.midStatement() || !st.Is(parse.Locks)) {
 		return nil
 	} else if err := tx.needOwner(d, "FOR SHARE"); err != nil {
 		return err
@@ -189,7 +189,7 @@ func (tx *txnManager) admitSharer(d *storage.Database, q *planner.Query) error {
 
 // upgrade empties a transaction that has only read a snapshot, and makes it one that may lock rows of the same database and, unless it is read-only, write them.
 func (tx *txnManager) upgrade() {
-	if tx.saidReadOnly() {
+	if tx.onlyReads() {
 		tx.sharesRows = true
 	} else {
 		tx.mode = txnmode.Explicit
