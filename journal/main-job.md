@@ -275,3 +275,19 @@ On eight cores MariaDB was only 70 to 78% busy, and MySQL 88%, which may flatter
 | µs a sale, eight cores | 408, 410, 350 | 1,070, 933, 999 | 606, 603, 538 | 971, 887, 924 |
 | sales a second on those | 19,301, 19,096, 22,393 | 7,460, 8,477, 7,873 | 9,750, 9,261, 11,541 | 7,177, 7,924, 7,599 |
 | the mix at 5,000 a second, p99 ms | above | 235, 157, 166 | 28, 18, 9 | 4,387, 174, 607 |
+
+## What the fixes after 0.3.0 cost
+
+Release 0.3.0 and 20f57fa7 ran in turn, three times each, on a machine with 32 cores that ran nothing else of ours. The three cases of `scripts/bench-figures main` below ran side by side, for 15 s at 5,000 transactions a second, with every answer checked.
+The host withheld 222, 10 and 241 s of processor time from 0.3.0's runs, and 48, 123 and 105 s from the others. That explains more of the spread than the code does.
+
+| case | build | commits a second | p99 ms | CPU for a commit, µs |
+|---|---|---|---|---|
+| `--tries 3`, 12% refused | 0.3.0 | 4,347, 4,392, 4,389 | 387, 290, 349 | 1,113, 1,009, 997 |
+| | 20f57fa7 | 4,395, 4,425, 4,412 | 309, 304, 305 | 1,029, 1,000, 997 |
+| `--sale call` | 0.3.0 | 5,001, 5,020, 4,993 | 394, 164, 244 | 883, 736, 810 |
+| | 20f57fa7 | 4,980, 5,002, 5,011 | 164, 170, 159 | 779, 807, 786 |
+| `--hot-rows pipelined` | 0.3.0 | 4,975, 5,037, 4,996 | 310, 169, 214 | 1,038, 957, 938 |
+| | 20f57fa7 | 5,008, 4,978, 5,014 | 178, 185, 172 | 957, 949, 944 |
+
+No cost shows above that noise. Against 0.3.0's one quiet run, the `CALL` takes 6 to 10% more CPU, and the others are within 2%. The few fixes after 20f57fa7 were not timed.

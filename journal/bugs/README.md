@@ -605,3 +605,114 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A strict write of a logarithm that does not exist stores NULL](a-strict-write-of-a-bad-logarithm-stored-null.md)
 - [A table's literal forgets its character set](a-tables-literal-forgot-its-character-set.md)
 - [An idle node stays marked as cut off from a store that is only slow](an-idle-node-stays-cut-off-from-a-slow-store.md)
+
+## Since release 0.3.0
+
+- [A CALL that had committed was told that it had changed nothing](evicted-call-was-told-that-it-changed-nothing.md)
+- [A CALL went on in the database that had replaced its own](call-went-on-in-the-database-that-replaced-its-own.md)
+- [A CSV import replaced bytes and rounded floats in silence](a-csv-import-replaced-bytes-and-rounded-floats.md)
+- [A `#` got a backup past `--backup-stores`](a-hash-got-a-backup-past-backup-stores.md)
+- [A `BIT` copied to text was a control character](a-bit-copied-to-text-was-a-control-character.md)
+- [A `CALL` that returned rows reported none affected](a-call-that-returned-rows-reported-none-affected.md)
+- [A `DELETE` of a parent and its child ended a move](a-delete-of-parent-and-child-ended-a-move.md)
+- [A `YEAR` was signed in arithmetic](a-year-was-signed-in-arithmetic.md)
+- [A bad value in a routine only warned](a-bad-value-in-a-routine-only-warned.md)
+- [A branch that was recovered from a replicated bucket got its source's later commits](a-salvaged-branch-got-its-sources-later-commits.md)
+- [A crashed node was never restarted](a-crashed-node-was-never-restarted.md)
+- [A cutover missed rows that the source had not logged](a-cutover-missed-rows-that-were-not-logged.md)
+- [A cutover passed with other expressions, checks and code](a-cutover-passed-with-other-expressions-and-code.md)
+- [A dropped database's last commits reached no backup](a-dropped-databases-last-commits-reached-no-backup.md)
+- [A dump gave MySQL other generated values](a-dump-gave-mysql-other-generated-values.md)
+- [A dump lost an `ENUM`'s `CHARACTER SET binary`](a-dump-lost-the-binary-set-of-an-enum.md)
+- [A failed dump without comments was imported](a-failed-dump-without-comments-was-imported.md)
+- [A followed `ALTER TABLE` ignored summer time](a-followed-alter-ignored-summer-time.md)
+- [A followed `REFERENCES` made a foreign key that MySQL ignores](a-followed-reference-made-a-foreign-key.md)
+- [A followed view read the wrong database](a-followed-view-read-the-wrong-database.md)
+- [A following backup hung on a paused node](a-following-backup-hung-on-a-paused-node.md)
+- [A function on a replica handled the loss of its database](a-function-on-a-replica-handled-the-loss-of-its-database.md)
+- [A killed cutover left the import waiting](a-killed-cutover-left-the-import-waiting.md)
+- [A locking clause after parentheses was ignored](locking-clause-after-parentheses-was-ignored.md)
+- [A login as `binary` was ignored](a-login-as-binary-was-ignored.md)
+- [A new column changed a view's meaning](a-new-column-changed-a-views-meaning.md)
+- [A placeholder had the type that it was sent in](a-placeholder-had-the-type-that-it-was-sent-in.md)
+- [A plan was keyed by a mode that had not parsed it](a-plan-was-keyed-by-a-mode-that-had-not-parsed-it.md)
+- [A planned stop ended a MySQL replica that was connecting](planned-stop-ended-a-connecting-replica.md)
+- [A promoted replica's reader lost its snapshot](a-promoted-replicas-reader-lost-its-snapshot.md)
+- [A read after a timeout saw half of a lock holder's work](a-read-after-a-timeout-saw-half-a-lock-holders-work.md)
+- [A recovery had the names and accounts of another time](a-recovery-had-the-names-and-accounts-of-another-time.md)
+- [A recovery missed the last round, since it believed a cached 404](a-recovery-believed-a-cached-404.md)
+- [A recovery of everything trusted names that its rounds lacked](a-recovery-of-everything-trusted-names-that-its-rounds-lacked.md)
+- [A recovery under another name opened the masked past](a-recovery-opened-the-masked-past.md)
+- [A recovery waited for ever on a corrupt object](a-recovery-waited-for-ever-on-a-corrupt-object.md)
+- [A recursion from a placeholder had no room to grow](a-recursion-from-a-placeholder-had-no-room.md)
+- [A replay left out statements that mattered](replay-left-statements-out.md)
+- [A replica of the feed computed values in another time zone](a-replica-computed-values-in-another-time-zone.md)
+- [A replica of the feed converted a column otherwise](a-replica-converted-a-column-otherwise.md)
+- [A restore was advised for a page that it could not rebuild](a-restore-was-advised-for-a-page-that-it-could-not-rebuild.md)
+- [A resumed `ALTER TABLE` failed on a row that had been deleted](a-resumed-alter-failed-on-a-deleted-row.md)
+- [A routine that was moved in took another collation](a-moved-routine-took-another-collation.md)
+- [A row beyond a table's partitions stopped a replica](a-row-beyond-the-partitions-stopped-a-replica.md)
+- [A running procedure went on after its grant was revoked](running-procedure-missed-a-revoke.md)
+- [A search's relevance counted rows that never committed](relevance-counted-rows-that-never-committed.md)
+- [A statement behind a commit said "not committed"](statement-behind-a-commit-said-not-committed.md)
+- [A temporary table could not return to the previous release](a-temporary-table-could-not-return-to-the-previous-release.md)
+- [A test crashed a commit that had not been sent](a-test-crashed-a-commit-that-had-not-been-sent.md)
+- [A test lost its connection before it had it](a-test-lost-its-connection-before-it-had-it.md)
+- [A transaction's level was lost, and some settings did nothing](levels-and-settings-were-not-obeyed.md)
+- [A trigger's foreign_key_checks = 0 outlasted it](triggers-switches-outlasted-it.md)
+- [A unique multi-valued index took a number and its text](a-unique-multi-valued-index-took-a-number-and-its-text.md)
+- [A variable's name kept its whole statement in memory](a-variables-name-kept-its-whole-statement.md)
+- [A view or a routine that was read before any table could change within the transaction](definition-read-before-rows-was-not-repeatable.md)
+- [A woken older node kept new ones from starting](a-woken-older-node-kept-new-ones-from-starting.md)
+- [A write committed, and then failed in its cursor](write-committed-though-its-cursor-failed.md)
+- [After 50002, a session showed what had not committed](session-showed-a-commit-of-unknown-outcome.md)
+- [After a wait for a lock, a statement read a state from before the wait](lock-holder-missed-the-last-holders-writes.md)
+- [An `ascii` column beside a binary parameter was refused](ascii-beside-a-binary-parameter-was-refused.md)
+- [An import called a built-in function in place of a stored one](an-import-called-a-built-in-function-in-place-of-a-stored-one.md)
+- [An import kept a damaged download, or mixed two versions of an object](an-import-kept-a-damaged-download.md)
+- [An import trusted one listing of mydumper's directory](an-import-trusted-the-listing-of-a-directory.md)
+- [An outage of the credentials' issuer ended a node for good](an-outage-of-the-credentials-issuer-ended-a-node-for-good.md)
+- [An unnamed index got another name than in MySQL](an-unnamed-index-got-another-name-than-in-mysql.md)
+- [An upgrade stopped the replicas of a feed](an-upgrade-stopped-the-replicas-of-a-feed.md)
+- [Backups failed after their directory was moved](backups-failed-after-their-directory-was-moved.md)
+- [Bytes that were valid UTF-8 were masked as a number](bytes-that-were-valid-utf8-were-masked-as-a-number.md)
+- [Commits that had overtaken their manifest were not reported as lost](commits-behind-a-late-manifest-were-not-reported.md)
+- [DELETE with a LIMIT lost what its function had written](delete-with-limit-lost-a-functions-writes.md)
+- [Every placeholder was described as bytes](every-placeholder-was-described-as-bytes.md)
+- [FOR SHARE in a function locked nothing](for-share-in-a-function-locked-nothing.md)
+- [Failed rounds kept for ever the corrupt object that failed them](failed-rounds-kept-a-corrupt-object-for-ever.md)
+- [LOAD DATA gave other rows than MySQL](load-data-gave-other-rows-than-mysql.md)
+- [MariaDB's followed `MODIFY` kept the column's old check](a-followed-modify-kept-a-check.md)
+- [Moving in changed the literals of definitions](moving-in-changed-the-literals-of-definitions.md)
+- [Nothing checked that the feed had every changed row](nothing-checked-that-the-feed-had-every-row.md)
+- [READ COMMITTED missed an acknowledged commit for a second](read-committed-missed-an-overlapping-commit.md)
+- [Regular expressions had Go's meaning, and not ICU's](regular-expressions-had-gos-meaning.md)
+- [Rolled-up keys, `JSON_REMOVE`, `NULLIF` and two oddities differed from MySQL](rolled-up-keys-and-four-small-answers.md)
+- [Stalled readers of a feed hung a neighbour](stalled-readers-of-a-feed-hung-a-neighbour.md)
+- [Statements behind a BEGIN that had failed were committed alone](statements-behind-a-failed-begin-autocommitted.md)
+- [Taking an UNSIGNED amount showed a commit that was then lost](unsigned-amount-showed-a-lost-commit.md)
+- [The end of a day was stored as another date than in MySQL](the-end-of-a-day-was-stored-as-another-date.md)
+- [The judge did not know a stop's time limit](the-judge-did-not-know-a-stops-time-limit.md)
+- [Three things ignored the client's character set](three-things-ignored-the-clients-character-set.md)
+- [Two locking clauses were accepted, and locked nothing](two-locking-clauses-locked-nothing.md)
+- [Two scenarios of pipelining failed if they were held for a second](two-scenarios-failed-if-held-for-a-second.md)
+- [Updates of a row with no key stopped a replica](updates-of-a-keyless-row-stopped-a-replica.md)
+- [WITH CONSISTENT SNAPSHOT took no snapshot without a current database](snapshot-of-no-database-was-taken-late.md)
+- [`DROP DEFAULT` left NULL as a default](drop-default-left-null-as-a-default.md)
+- [`FIND_IN_SET` gave another place in a `SET`](find-in-set-gave-another-place-in-a-set.md)
+- [`FORMAT` had other separators than MySQL's](format-had-other-separators.md)
+- [`LAST_INSERT_ID(NULL)` kept the old value](last-insert-id-of-null-kept-the-old-value.md)
+- [`LIKE` took any emoji for another](like-took-any-emoji-for-another.md)
+- [`LOCK TABLES` left out the tables that it implies](lock-tables-left-out-tables-that-it-implies.md)
+- [`PREPARE` accepted a missing table](prepare-accepted-a-missing-table.md)
+- [`REPLACE` took the collation of a later argument](replace-took-the-collation-of-a-later-argument.md)
+- [`TIMEDIFF` of a date and text was NULL](timediff-of-a-date-and-text-was-null.md)
+- [`UPPER` and `LOWER` ignored the collation](upper-and-lower-ignored-the-collation.md)
+- [`information_schema` had two opinions of an accent](information-schema-had-two-opinions-of-an-accent.md)
+- [`rename --replace` could shorten the retention](a-replacement-shortened-the-retention.md)
+- [`undrop` brought back an earlier tenant's database](undrop-brought-back-an-earlier-tenant.md)
+- [`varve check` computed a column in another `sql_mode`](check-computed-a-column-in-another-sql-mode.md)
+- [`varve check` missed what backups need, and took a name for an ID](check-missed-what-backups-need-and-took-a-name-for-an-id.md)
+- [`varve doctor` passed a store that spoils large objects](doctor-passed-a-store-that-spoils-large-objects.md)
+- [`varve history` hid the past of a recovered database](history-hid-the-past-of-a-recovered-database.md)
+- [etcd's TLS settings were ignored](etcds-tls-settings-were-ignored.md)
