@@ -439,3 +439,11 @@ In the flooded run, service took 15 s to return after the system database was mo
 `make promises-azure` failed once at 517ec912, on a machine with a load of 120, while other tests shared its four cores. No data was lost and no answer was wrong, but "service returns by itself" was broken.
 The killed node took 172 s to serve again, against a limit of 150. Its log says that the store did not answer its start-up probe in time. The other two nodes served meanwhile, and also reported a silent store.
 We did not find why the probe kept failing where they got through. Its deadline may be too short for a slow store. The test is unchanged.
+
+## During the fixes after 0.3.0
+
+An independent tester wrote a load and a checker, and ran them five times on 3e2ffb43, for 28 minutes with 123 faults. None of 61,739 acknowledged writes was lost. Statements autocommitted behind a failed opener twice.
+It did not exercise seven of the promises, wrong clocks, freezes, mixed versions, full disks or a high rate.
+
+Another tester ran them on a12f9e84 and 72122eda, with 38 faults. None of 18,100 acknowledged writes was lost, and 62 of the 63 rules held.
+The other, on documented errors, met 1137 from temporary tables 62 and 219 times. That error is new, and follows an unknown outcome. In the first run a `COMMIT` had just got 50002; the second was not traced.

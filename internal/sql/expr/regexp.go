@@ -74,7 +74,7 @@ func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
 	})
 	if err != nil {
 		return err
-	} else if compiled.LoopsOnNothing && !s.tests {
+	} else if compiled.LoopsOnNothing && !s.tests && !a.Env.InTable { // a table that an earlier release made must stay in use
 		return sqlerr.Unsupported.New("Not supported in a regular expression: to repeat what may be empty, as (a*)+ does, except in REGEXP_LIKE")
 	}
 	// The matcher has up to two threads for each step, and each has the start and the end of every group.

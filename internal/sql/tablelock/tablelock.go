@@ -199,8 +199,8 @@ type Uses struct {
 	mu      sync.Mutex // held to change claims, and by others to read them
 	claims  []Claim    // nil unless it is among the users
 	few     [4]Claim   // the first backing array of claims
-	// gaveUpOn has, by table, the locks of waits that failed. The snapshot is of their time, so the next use counts them as awaited.
-	gaveUpOn map[string][]*Lock
+	// gaveUpOn has the locks of waits that failed. The snapshot is of their time, so a later use of their tables counts them as awaited.
+	gaveUpOn []*Lock
 }
 
 // Has reports whether the transaction has made a use already.
@@ -238,7 +238,8 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter
 	inTheWay := func(l *Lock) bool { return l != own && (l.granted || isNew) && l.conflictsWith(c) }
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	met := u.gaveUpOn[c.Table]
+	met := slices.DeleteFunc(slices.Clone(u.gaveUpOn), func(l *Lock) bool { return !l.conflictsWith(c) })
+	earlier := len(met)
 	err := m.awaitLocked(ctx, w, func() (blockers []lock.Label) {
 		for _, l := range m.locks {
 			if !inTheWay(l) {
@@ -251,13 +252,9 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter
 		return blockers
 	})
 	if err != nil {
-		if u.gaveUpOn == nil {
-			u.gaveUpOn = map[string][]*Lock{}
-		}
-		u.gaveUpOn[c.Table] = met
+		u.gaveUpOn = append(u.gaveUpOn, met[earlier:]...)
 		return nil, err
 	}
-	delete(u.gaveUpOn, c.Table)
 	for _, l := range met {
 		if l.granted {
 			awaited = append(awaited, l.since)
