@@ -232,6 +232,10 @@ func (c Context) convert(ctx *sql.Context, x value) (value, outcome) {
 	case wanted.isTemporal() && !kindOf(x.t).isTemporal():
 		return c.convertTime(ctx, x)
 	case !isString:
+	case wanted == kindYear && c.Role == InComparison:
+		if n, did := x.asNumberOf(wanted); did != converted || n.float(nil) != 0 { // a zero stays text: '00' is 2000, and '0000' is not
+			return n, did
+		}
 	case wanted.isNumber():
 		return x.asNumberOf(wanted)
 	case wanted == kindJSON && (c.Role == InChoice || c.Role == InBranch) && json.Valid(asBytes(text)):

@@ -67,6 +67,11 @@ func (c *control) load(db *schema) error {
 func (c *control) ask(st statement) answer        { return c.survive(c.usual.ask(st)) }
 func (c *control) askNaively(st statement) answer { return c.survive(c.naive.ask(st)) }
 
+func (c *control) askPrepared(st statement) answer {
+	text, args := st.prepared()
+	return c.survive(c.usual.run(st, c.usual.dialect(text), args))
+}
+
 // survive starts the server again if a statement has crashed or hung it.
 func (c *control) survive(a answer) answer {
 	if a.code() < 0 {

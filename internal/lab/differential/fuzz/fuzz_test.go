@@ -159,10 +159,12 @@ func (r *trial) check(st statement, ways []way) bool {
 	case len(want.rows) > 0:
 		r.add("statements that return rows")
 	}
+	prepared := want
 	for _, w := range ways {
 		want := want
 		if w.reference != nil {
-			want = w.reference(st)
+			prepared = w.reference(st)
+			want = prepared
 		}
 		switch got := w.ask(st); {
 		case got.equals(want) && !isFault(got):
@@ -176,7 +178,30 @@ func (r *trial) check(st statement, ways []way) bool {
 			})
 		}
 	}
-	return r.mySQL == nil || r.checkWithMySQL(st, want)
+	return r.checkWithText(st, prepared, want) && (r.mySQL == nil || r.checkWithMySQL(st, want))
+}
+
+// checkWithText lets a prepared statement differ from its text only if MySQL, prepared, gives our answer.
+func (r *trial) checkWithText(st statement, prepared, text answer) bool {
+	switch {
+	case prepared.equals(text):
+		r.add("prepared, beside its text: same")
+	case r.mySQL != nil && r.mySQL.askPrepared(st).equals(prepared):
+		r.add("prepared, beside its text: differs as in MySQL, in %s", r.t.Name())
+	default:
+		w := way{name: "prepared, beside its text", ask: r.preparing().reference}
+		db := r.shrink(st, r.mySQL != nil, func(st statement) bool {
+			a, b := w.ask(st), r.unoptimized.ask(st)
+			return !a.equals(b) && a.code() == prepared.code() && b.code() == text.code() && (r.mySQL == nil || !r.mySQL.askPrepared(st).equals(a))
+		})
+		if r.mySQL != nil {
+			w.detail = fmt.Sprint("and MySQL's ", r.mySQL.askPrepared(st))
+		}
+		r.report(db, st, w)
+		r.must(r.load(r.db, r.mySQL != nil))
+		return false
+	}
+	return true
 }
 
 func isFault(a answer) bool {

@@ -33,11 +33,16 @@ func (r *trial) checkWithMySQL(st statement, ours answer) bool {
 		a, b := r.unoptimized.ask(st), r.mySQL.ask(st)
 		return !a.equals(b) && a.code() == ours.code() && b.code() == theirs.code() && r.mySQL.contradictsItself(st, a) == ""
 	})
-	ours = r.unoptimized.ask(st)
-	why := cmp.Or(r.settle(db, st, ours, r.mySQL.ask(st)), r.mySQL.disownsItsOrder(st, ours, true), r.mySQL.contradictsItselfIn(db, st, ours))
+	drawn := fmt.Sprintf("ours: %v\nMySQL: %v", ours, theirs)
+	ours, theirs = r.unoptimized.ask(st), r.mySQL.ask(st)
+	why := cmp.Or(r.settle(db, st, ours, theirs), r.mySQL.disownsItsOrder(st, ours, true), r.mySQL.contradictsItselfIn(db, st, ours))
 	mariaDB, sqlite := r.secondOpinions(db, st)
 	if why == "" && mariaDB.equals(ours) && sqlite.seconds(ours) {
 		why = "outvoted by MariaDB and SQLite"
+	}
+	if ours.equals(theirs) { // as when a kept write has left a table wrong
+		why = ""
+		r.t.Logf("the difference went away when the tables were loaded again. Before that,\n%s", drawn)
 	}
 	if why != "" {
 		r.add("MySQL: once shrunken, %s", why)
