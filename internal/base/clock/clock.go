@@ -51,6 +51,9 @@ func (c runtimeClock) Now() Instant  { return Instant(time.Since(c.start)) }
 
 // Sleep waits for d, or returns why ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 { // a timer that is already due can crash the race detector under testing/synctest
+		return context.Cause(ctx)
+	}
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {
