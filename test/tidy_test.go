@@ -25,11 +25,15 @@ const (
 // gates are the methods that ask about a cluster version.
 var gates = []string{"Supports", "Active", "mayWrite"}
 
-// debt is of one of three kinds, each with a size:
+// statementPackages do the work of statements, as do the packages under them. The exceptions there only wait, or serve the whole node or database.
+var statementPackages = []string{"internal/sql", "internal/txn", "internal/engine/blob", "internal/engine/btree", "internal/engine/pack", "internal/engine/replay"}
+
+// debt is of one of four kinds, each with a size:
 //
 //	complexity  a function's cyclomatic complexity, if it is over maxComplexity
 //	unsafe      how often a package uses unsafe
 //	gates       how often a package calls one of gates
+//	goroutines  how often a function of statementPackages starts or gathers goroutines, or recovers, without package contain
 type debt struct{ kind, place string }
 
 // TestTidy is a ratchet. Each debt outside the tests must be listed as an exception, with its exact size.
@@ -91,8 +95,33 @@ func addDebts(found map[debt]int, pkg string, file *ast.File) {
 			if n := complexity(node); n > maxComplexity {
 				found[debt{"complexity", pkg + "." + functionName(node)}] += n // a package may have several called init
 			}
+			if n := bareGoroutines(node); n > 0 && slices.ContainsFunc(statementPackages, func(p string) bool { return strings.HasPrefix(pkg, p) }) {
+				found[debt{"goroutines", pkg + "." + functionName(node)}] += n
+			}
 		}
 	}
+}
+
+func bareGoroutines(function *ast.FuncDecl) int {
+	n := mentions(function, "recover()", "sync.WaitGroup", "errgroup.Group", "errgroup.WithContext")
+	for node := range ast.Preorder(function) {
+		if _, starts := node.(*ast.GoStmt); starts && mentions(node, "contain.Run") == 0 {
+			n++
+		}
+	}
+	return n
+}
+
+func mentions(root ast.Node, names ...string) (n int) {
+	for node := range ast.Preorder(root) {
+		switch node.(type) {
+		case *ast.CallExpr, *ast.SelectorExpr:
+			if slices.Contains(names, types.ExprString(node.(ast.Expr))) {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // complexity counts as gocyclo does: one, and one for each branch, those in function literals included.
@@ -134,6 +163,18 @@ func TestTidyCountsEachKindOfDebt(t *testing.T) {
 	found := map[debt]int{}
 	addDebts(found, "p", file)
 	if want := (map[debt]int{{"complexity", "p.T.over"}: 21, {"unsafe", "p"}: 2, {"gates", "p"}: 2}); !maps.Equal(found, want) {
+		t.Errorf("got %v, want %v", found, want)
+	}
+}
+
+func TestTidyFindsGoroutinesWhosePanicWouldEndANode(t *testing.T) {
+	const source = "package p\nfunc bare() { go f()\nvar all sync.WaitGroup\nerrgroup.WithContext(ctx)\nrecover() }\n" +
+		"func guarded() { go func() { contain.Run(f) }()\ntask.NewGroup().Go(f) }"
+	file, err := parser.ParseFile(token.NewFileSet(), "", source, 0)
+	must(t, err)
+	found := map[debt]int{}
+	addDebts(found, "internal/sql/p", file)
+	if want := (map[debt]int{{"goroutines", "internal/sql/p.bare"}: 4}); !maps.Equal(found, want) {
 		t.Errorf("got %v, want %v", found, want)
 	}
 }

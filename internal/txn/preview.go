@@ -6,8 +6,7 @@ import (
 	"sort"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
@@ -42,7 +41,7 @@ func (t *Txn) Preview(ctx context.Context, spans []kv.Span, dir kv.Direction, pe
 		return wanted
 	}
 	return t.onSnapshot(ctx, func(ctx context.Context) error {
-		var scans errgroup.Group
+		scans := contain.NewGroup()
 		scans.SetLimit(previewScans)
 		for i, span := range spans {
 			scans.Go(func() error {

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/objstore"
@@ -116,7 +117,10 @@ func (t *Txn) StartReading(ctx context.Context, ref base.BlobRef, chunks base.Ch
 	unobserved, cancel := context.WithCancel(objstore.WithPriority(context.Background(), objstore.PriorityOf(ctx)))
 	go func() {
 		defer close(done)
-		data, err = t.m.source.ReadChunks(unobserved, ref, chunks)
+		err = contain.Run(func() (err error) {
+			data, err = t.m.source.ReadChunks(unobserved, ref, chunks)
+			return err
+		})
 	}()
 	wait = func(ctx context.Context) ([]byte, error) {
 		if err := t.awaitRead(ctx, done); err != nil {

@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"runtime/debug"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/base/version"
 )
 
@@ -65,14 +64,12 @@ func (m Method[In, Out]) Serve(n *Network, serve func(ctx context.Context, from 
 // ServeQuery is Serve for a method that only reads on a client's behalf. A panic fails the call,
 // as it would fail the statement of a client of this node's own, and does not end the process.
 func (m Method[In, Out]) ServeQuery(n *Network, serve func(ctx context.Context, from ID, in In) (Out, error)) {
-	m.Serve(n, func(ctx context.Context, from ID, in In) (_ Out, err error) {
-		defer func() {
-			if r := recover(); r != nil {
-				slog.Error("a peer's query panicked", "method", m, "panic", r, "stack", string(debug.Stack()))
-				err = fmt.Errorf("internal error: %v", r)
-			}
-		}()
-		return serve(ctx, from, in)
+	m.Serve(n, func(ctx context.Context, from ID, in In) (out Out, err error) {
+		err = contain.Run(func() error {
+			out, err = serve(ctx, from, in)
+			return err
+		})
+		return out, err
 	})
 }
 

@@ -48,6 +48,8 @@ var (
 	goroutineHeader = regexp.MustCompile(`^goroutine [1-9]`) // 0 is the runtime's own stack
 	labelledHeader  = regexp.MustCompile(`^[^"]*\[running[^"]* labels:\{"account": (".*"), "statement": (".*")\}\]:$`)
 	allocation      = regexp.MustCompile(`^runtime\.mallocgc\((0x[0-9a-f]+)`)
+	// A statement that opens a database starts goroutines that outlast it, and those run no SQL.
+	statementsFrame = regexp.MustCompile(`/internal/sql/|/go-mysql-server|/contain\.crash\(`)
 )
 
 // culpritOf returns the statement that a crash report names, if it names one. It reads no further than it must.
@@ -71,8 +73,7 @@ func culpritOf(report io.Reader) (_ suspect, named bool) {
 				break
 			}
 		}
-		// A statement that opens a database starts goroutines that outlast it, and those run no SQL.
-		if strings.Contains(frame, "/internal/sql/") || strings.Contains(frame, "/go-mysql-server") {
+		if statementsFrame.MatchString(frame) {
 			account, badAccount := strconv.Unquote(labels[1])
 			shape, badShape := strconv.Unquote(labels[2])
 			return suspect{Account: account, Shape: shape, Crashed: true}, badAccount == nil && badShape == nil

@@ -13,9 +13,8 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/objstore"
@@ -134,7 +133,7 @@ func eachChunk(ctx context.Context, ref base.BlobRef, chunks base.Chunks, do fun
 	if len(ref.Sums) != base.ChunkCount(ref.Bytes) {
 		return fmt.Errorf("blob %v has %d checksums for %d bytes", ref.ID, len(ref.Sums), ref.Bytes)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(parallelChunks)
 	for i := chunks.First; i < chunks.End; i++ {
 		group.Go(func() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/pack"
 )
 
@@ -122,7 +123,10 @@ func (r *readAhead) start(b *batch) {
 	b.stalled, b.done = make(chan struct{}, 1), make(chan struct{})
 	go func() {
 		defer close(b.done)
-		b.views, b.err = r.cursor.tree.readViews(base.WithStallObserver(r.background, b), r.reader, b.stretches, pack.ForScan)
+		b.err = contain.Run(func() (err error) {
+			b.views, err = r.cursor.tree.readViews(base.WithStallObserver(r.background, b), r.reader, b.stretches, pack.ForScan)
+			return err
+		})
 	}()
 }
 

@@ -7,9 +7,8 @@ import (
 	"math"
 	"sort"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/history"
 	"github.com/varvedb/varve/internal/engine/ledger"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -113,7 +112,7 @@ func (d *DB) holdArchives(ctx context.Context, after base.Seq) (archives []base.
 
 // eachArchive visits the groups of each in turn, while the next ones are being fetched.
 func (d *DB) eachArchive(ctx context.Context, archives []base.ArchiveRef, visit func([]wal.Group) error) error {
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := contain.WithContext(ctx)
 	reads.Go(func() error {
 		var begun []chan []wal.Group
 		for i := range archives {

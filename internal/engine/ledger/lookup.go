@@ -3,7 +3,7 @@ package ledger
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/varvedb/varve/internal/base/contain"
 )
 
 const parallelGets = 64
@@ -21,7 +21,7 @@ func getAll[R any](ctx context.Context, l Ledger, t table[R], likes []R) ([]*R, 
 		return nil, err
 	}
 	rows := make([]*R, len(likes))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(parallelGets)
 	for i, like := range likes {
 		group.Go(func() error {

@@ -6,10 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/page"
 	"github.com/varvedb/varve/internal/objstore"
@@ -109,7 +108,7 @@ func (r *Reader) ReadEach(ctx context.Context, ptrs []Pointer, use Use) ([]Resul
 	if len(cold) > 0 {
 		defer base.Stall(ctx)()
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	start := func(room Gate, read func() error) {
 		room.Enter()
 		group.Go(func() error {
@@ -188,7 +187,7 @@ func (r *Reader) fetchOrSplit(ctx context.Context, e extent, use Use) error {
 	if len(e) == 1 || errors.Is(err, objstore.ErrNotFound) {
 		r.store.corrupt.remember(e[0].Pointer, err)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	for _, w := range e {
 		group.Go(func() error { return r.get(ctx, w, use, false) })
 	}

@@ -13,10 +13,10 @@ import (
 	"fmt"
 	"runtime"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/engine/wal"
 )
@@ -91,7 +91,7 @@ func (s Stretch) Bytes() (total int64) {
 // The next run is gathered during emit, so there may be two in memory. If there are no commits, emit
 // is not called. A group that is larger than the limits allow gives a *wal.LargeGroupError.
 func Fold(ctx context.Context, log wal.Log, s Stretch, limits Limits, emit func(c Changes, last bool) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	f := folder{
 		Stretch: s, Limits: limits, log: log, group: group,
 		fetchRoom: semaphore.NewWeighted(limits.fetchBytes), decodedRoom: semaphore.NewWeighted(limits.DecodedBytes),
@@ -122,7 +122,7 @@ type folder struct {
 	Stretch
 	Limits
 	log                    wal.Log
-	group                  *errgroup.Group
+	group                  *contain.Group
 	fetchRoom, decodedRoom *semaphore.Weighted
 }
 
@@ -147,7 +147,7 @@ func send[R any](ctx context.Context, to chan<- R, r R) error {
 }
 
 // start queues the result of work, and then begins it.
-func start[R any](ctx context.Context, group *errgroup.Group, queue chan<- chan R, work func() (R, error)) error {
+func start[R any](ctx context.Context, group *contain.Group, queue chan<- chan R, work func() (R, error)) error {
 	result := make(chan R, 1)
 	if err := send(ctx, queue, result); err != nil {
 		return err

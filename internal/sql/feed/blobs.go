@@ -3,9 +3,9 @@ package feed
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -62,13 +62,15 @@ func (c *cursor) fetchFrom(ctx context.Context, first base.BlobRef) error {
 	if err := c.affordMore(ctx, first.Bytes); err != nil {
 		return err
 	}
-	var reads sync.WaitGroup
+	reads := contain.NewGroup()
 	for _, ref := range batch {
 		into := b.fetched[ref.ID]
-		reads.Go(func() { into.data, into.err = c.db.ReadBlob(ctx, ref) })
+		reads.Go(func() error {
+			into.data, into.err = c.db.ReadBlob(ctx, ref)
+			return nil
+		})
 	}
-	reads.Wait()
-	return nil
+	return reads.Wait()
 }
 
 func blobsIn(records []wal.Record) (refs []base.BlobRef) {

@@ -2,10 +2,6 @@ package feed
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"runtime/debug"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -34,7 +30,6 @@ type cursor struct {
 	after  base.Seq
 	oldest base.Timestamp // within retention, when it was opened
 
-	logger                *slog.Logger
 	memory                *workmem.Account
 	logBytes, windowBytes int64 // of that memory
 	blobs                 blobs
@@ -43,7 +38,7 @@ type cursor struct {
 
 // newCursor calls evict if the node needs the cursor's memory, which the caller must close. It returns a cursor even with an error, to explain that.
 func (s *Service) newCursor(ctx context.Context, d *storage.Database, evict func(again bool)) (*cursor, error) {
-	c := &cursor{Database: d, db: d.Manager().DB(), logger: s.Logger, memory: s.Memory.NewAccount(evict)}
+	c := &cursor{Database: d, db: d.Manager().DB(), memory: s.Memory.NewAccount(evict)}
 	c.oldest, c.aheadBytes = s.oldest(c.db), min(blobBytesAhead, s.Memory.Bytes()/8)
 	_, err := d.Manager().Run(ctx, txn.Options{ReadOnly: true, StoreTimeout: system.StoreTimeout(ctx)}, func(tx *txn.Txn) (err error) {
 		c.feed, err = d.Feed(ctx, tx)
@@ -67,8 +62,6 @@ func earliest(ctx context.Context, d *db.DB, f *storage.Feed, from base.Timestam
 	after, err := d.SeqAt(ctx, from-1)
 	return max(after, f.Periods[len(f.Periods)-1].First), err
 }
-
-var errPanicked = errors.New("internal error")
 
 // read visits the next commits, if there are any, and calls pause after each window of them.
 func (c *cursor) read(ctx context.Context, visit func(base.Commit, []txn.Note) error, pause func() error) error {
@@ -103,12 +96,6 @@ func (c *cursor) read(ctx context.Context, visit func(base.Commit, []txn.Note) e
 }
 
 func (c *cursor) visit(window []wal.Record, visit func(base.Commit, []txn.Note) error) (err error) {
-	defer func() { // as a statement's would, it fails only its client
-		if bug := recover(); bug != nil {
-			c.logger.Error("a reader of the feed panicked", "panic", bug, "stack", string(debug.Stack()))
-			err = fmt.Errorf("%w: %v", errPanicked, bug)
-		}
-	}()
 	var notes []txn.Note
 	for i, r := range window {
 		c.blobs.ahead = window[i:]

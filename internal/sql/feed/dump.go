@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/binlog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -93,7 +93,7 @@ func (s *Service) dump(ctx *sql.Context, p *account.Principal, req Request, clie
 	if req.checksum == "" {
 		return errFatal.New("The events have checksums, and this client has not set @source_binlog_checksum to say that it knows of them")
 	}
-	tasks, running := errgroup.WithContext(ctx)
+	tasks, running := contain.WithContext(ctx)
 	d := &dump{Request: req, ctx: running, service: s, principal: p, client: client}
 	entry, _ := named.Lookup(name)
 	d.sub = subscription{Database: entry, HeldSince: s.heldSince(p, name)}

@@ -12,7 +12,6 @@ package feed
 
 import (
 	"context"
-	"log/slog"
 	"strings"
 	"time"
 
@@ -39,7 +38,6 @@ type Service struct {
 	Peers   *rpc.Network // nil outside a cluster
 	// Retention is that of a database which has none of its own.
 	Retention time.Duration
-	Logger    *slog.Logger
 }
 
 // Granted returns the database whose feed an account may read, or "" if there is none. Clients ask

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/sql/binlog"
 	"github.com/varvedb/varve/internal/sql/subject"
@@ -70,14 +71,14 @@ func (s *Service) publish(ctx context.Context, sub subscription, to sink) error 
 		err = to.begin(extent{c.after, c.last})
 	}
 	if err == nil {
-		err = c.publish(ctx, sub, to)
+		err = contain.Run(func() error { return c.publish(ctx, sub, to) })
 	}
 	switch {
 	case errFatal.Is(err), err == errAllSent:
 		return err
 	case c.db.Err() != nil:
 		return errOwnerLost
-	case errors.Is(err, db.ErrLogExpired), errors.Is(err, base.ErrNewerFormat), errors.Is(err, errPanicked), base.IsCorruption(err):
+	case errors.Is(err, db.ErrLogExpired), errors.Is(err, base.ErrNewerFormat), errors.Is(err, contain.ErrPanicked), base.IsCorruption(err):
 		return errFatal.New("Commit %d of '%s' cannot be read: %v", c.after+1, c.Name(), err)
 	}
 	return cmp.Or(context.Cause(ctx), err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -44,7 +45,7 @@ func (s *Service) Serve() {
 			conn.Receive()
 			cancel()
 		}()
-		err := s.publish(ctx, sub, peer{conn})
+		err := contain.Run(func() error { return s.publish(ctx, sub, peer{conn}) })
 		elsewhere, _ := errors.AsType[*base.Elsewhere](err)
 		lost := err == errOwnerLost || ctx.Err() != nil || errors.Is(err, base.ErrClosed) || errors.Is(err, base.ErrFenced)
 		peer{conn}.send(endFrame, end{elsewhere, lost, errFatal.Is(err), sqlerr.Translate(err).Message})

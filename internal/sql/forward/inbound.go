@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -97,13 +95,7 @@ func (in *Inbound) AwaitHangUp() {
 	}
 }
 
-func (in *Inbound) serveOne(ctx context.Context) (err error) {
-	defer func() { // as for a client of this node's own, a panic in the parser costs only its connection
-		if r := recover(); r != nil {
-			slog.Error("forwarded statement panicked", "panic", r, "stack", string(debug.Stack()))
-			err = errors.New("panicked")
-		}
-	}()
+func (in *Inbound) serveOne(ctx context.Context) error {
 	defer in.reservation.Release()
 	var size int
 	var noMemory error

@@ -2,13 +2,12 @@ package forward
 
 import (
 	"context"
-	"log/slog"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -97,11 +96,13 @@ func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
 	defer s.serving.Done()
 	defer context.AfterFunc(s.overdue, conn.Close)()
 	defer context.AfterFunc(s.closing, conn.StopReading)()
-	defer func() { // as for a client of this node's own, a panic as its session starts or ends costs only its connection
-		if r := recover(); r != nil {
-			slog.Error("forwarded session panicked", "panic", r, "stack", string(debug.Stack()))
-		}
-	}()
+	contain.Run(func() error { // as for a client of this node's own, a panic outside a statement costs only its connection
+		s.serveLink(ctx, conn)
+		return nil
+	})
+}
+
+func (s *Server) serveLink(ctx context.Context, conn *rpc.Stream) {
 	in := &Inbound{server: s, conn: conn, reservation: s.budget.NewReservation()}
 	in.stream = in.sendRows
 	if conn.ReceiveJSON(&in.Identity) != nil {
@@ -120,7 +121,7 @@ func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
 	defer s.inbound.CompareAndDelete(in.Connection, in)
 	s.links.Store(in.Link, in)
 	defer s.links.Delete(in.Link)
-	for in.serveOne(ctx) == nil {
+	for contain.Run(func() error { return in.serveOne(ctx) }) == nil { // a panic is judged before the session is closed
 	}
 }
 

@@ -3,8 +3,7 @@ package session
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -115,7 +114,7 @@ func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
 	if len(tx.auxiliary) == 1 {
 		return confirm(tx.auxiliary[0].Txn, ctx)
 	}
-	var group errgroup.Group
+	group := contain.NewGroup()
 	for _, aux := range tx.auxiliary {
 		group.Go(func() error { return confirm(aux.Txn, ctx) })
 	}

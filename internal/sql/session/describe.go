@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/describe"
@@ -201,7 +201,7 @@ func (h *descriptionHost) lookOnce(ctx *sql.Context, names []string) ([]*storage
 			return nil, err
 		}
 	}
-	group, shared := errgroup.WithContext(ctx)
+	group, shared := contain.WithContext(ctx)
 	for i, entry := range entries {
 		group.Go(func() (err error) {
 			found[i], err = h.databases.reachAndPrefetch(shared, entry, len(entries) > 1)

@@ -176,7 +176,7 @@ func NewEngine(cfg Config) *Engine {
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())
 	e.plans = planner.NewCache(e.catalog, cacheBytes(cfg.WorkBytes))
 	e.locks.Catalog, e.locks.Grants, e.locks.Processes, e.locks.Peers = e.catalog, e.grants, e.processes, cfg.Cluster.Peers
-	e.feeds = feed.Service{Catalog: e.catalog, System: e.system, Grants: e.grants, Memory: e.workMemory, Peers: cfg.Cluster.Peers, Retention: cfg.Retention, Logger: e.log}
+	e.feeds = feed.Service{Catalog: e.catalog, System: e.system, Grants: e.grants, Memory: e.workMemory, Peers: cfg.Cluster.Peers, Retention: cfg.Retention}
 	if cfg.Cluster.Roster != nil {
 		// A node may draw the number of one that has died, whose forwarded writes still pin locks by their connection IDs.
 		e.lastID.Store(rand.Uint32())

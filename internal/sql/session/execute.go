@@ -2,11 +2,11 @@ package session
 
 import (
 	"context"
-	"runtime/debug"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
@@ -183,13 +183,10 @@ func (s *Session) step(ctx context.Context, out *output.Buffer) (err error) {
 	s.tx.expectCurrent()
 	s.reads.failed.Store(nil)
 	start := s.tx.startStatement()
-	defer func() {
-		if r := recover(); r != nil {
-			s.engine.log.Error("statement panicked", "panic", r, "connection", s.ID(), "stack", string(debug.Stack()))
-			err = sqlerr.Internal.New("Internal error: %v", r)
-		}
-		err = s.settle(ctx, start, err)
-	}()
+	return s.settle(ctx, start, contain.Run(func() error { return s.runStep(ctx, out) }))
+}
+
+func (s *Session) runStep(ctx context.Context, out *output.Buffer) error {
 	req := s.run.request
 	if err := s.tx.checkCurrent(s.runStatement(s.newContext(ctx, req), req, out)); err != nil {
 		return err

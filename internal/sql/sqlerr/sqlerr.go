@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/history"
 	"github.com/varvedb/varve/internal/sql/spill"
@@ -133,6 +134,7 @@ var engineErrors = []struct {
 	{spill.ErrFailed, OutOfResources, "The node's disk failed the statement, which changed nothing; safe to retry"},
 	{base.ErrClosed, NotCommitted, "Not committed; safe to retry"},
 	{base.ErrSnapshotExpired, NotCommitted, "Not committed; safe to retry"},
+	{contain.ErrPanicked, Internal, "Internal error"},
 	{context.Canceled, Interrupted, "Query execution was interrupted"},
 	{base.ErrNoLease, NoLease, "The store did not confirm this node's lease; discard what was read and retry"},
 	{context.DeadlineExceeded, NotCommitted, "The store did not answer in time; not committed, safe to retry"},

@@ -8,12 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
@@ -383,16 +383,17 @@ func (b *build) runBlocking(ctx context.Context, tx *txn.Txn, j *job.Job) error 
 // the statement's snapshot fresh meanwhile, since an old one would hold memory. work must not use tx itself.
 func (b *build) whileTableLasts(ctx context.Context, tx *txn.Txn, work func(context.Context) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
+	watcher := contain.NewGroup()
 	defer watcher.Wait()
 	defer stop(nil)
-	watcher.Go(func() {
+	watcher.Go(func() error {
 		for clock.Sleep(ctx, time.Second) == nil {
 			tx.Refresh()
 			if b.isOvertaken(ctx) {
 				stop(errSchemaChanged)
 			}
 		}
+		return nil
 	})
 	return causeOf(ctx, work(ctx))
 }

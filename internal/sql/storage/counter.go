@@ -7,9 +7,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -39,7 +39,7 @@ func (d *Database) counter(ctx context.Context, def catalog.Counter) (*sequence.
 // saveCounters keeps the next owner from giving out AUTO_INCREMENT numbers again that this one gave to rows which were rolled back.
 // It saves them side by side, so that they share their trips to the store.
 func (d *Database) saveCounters(ctx context.Context) error {
-	var saves errgroup.Group
+	saves := contain.NewGroup()
 	saves.SetLimit(256)
 	for id, c := range d.counters.Range {
 		if id != catalog.ID(0) { // no client sees the IDs of tables

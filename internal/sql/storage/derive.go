@@ -145,12 +145,6 @@ func (b *build) mapper(statement *sql.Context) job.Mapper {
 	settings, needsSession := conversionSettingsOf(statement), b.needsSession()
 	memory := &jobMemory{statement: session(statement), largeRow: make(chan struct{}, 1)}
 	return func(ctx context.Context, batch job.Batch, emit func(int, job.Entry)) (err error) {
-		// Functions panic on all sorts of arguments, and the session recovers only its own goroutine.
-		defer func() {
-			if r := recover(); r != nil {
-				err = sqlerr.Internal.New("Internal error: %v", r)
-			}
-		}()
 		var i int
 		w := &worker{memory: memory}
 		defer w.finishRow()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
@@ -178,7 +179,7 @@ func (im *tableImport) receiving(r *receiver, holder *txn.Txn, j *job.Job, ended
 		defer stop(nil)
 		defer end()
 		defer j.Close()
-		r.err = im.whileTableLasts(ctx, holder, r.feed.Run)
+		r.err = contain.Run(func() error { return im.whileTableLasts(ctx, holder, r.feed.Run) })
 		ended()
 	}
 	return func() {

@@ -3,13 +3,12 @@ package storage
 import (
 	"bytes"
 	"context"
-	"log/slog"
 	"math"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -89,14 +88,12 @@ func (s statistics) inBackground(ix *index, work func(context.Context)) {
 	if s.table.db.m != nil && ix.statistics.sampling.CompareAndSwap(false, true) {
 		s.table.db.spawn(func(ctx context.Context) {
 			defer ix.statistics.sampling.Store(false)
-			defer func() { // as in a statement, or the same query would end each owner in turn, and never be suspended
-				if r := recover(); r != nil {
-					slog.Error("a refresh of statistics panicked", "panic", r, "stack", string(debug.Stack()))
-				}
-			}()
 			ctx, cancel := context.WithTimeout(ctx, backgroundWait)
 			defer cancel()
-			work(ctx)
+			contain.Run(func() error { // or the same query would end each owner in turn, and never be suspended
+				work(ctx)
+				return nil
+			})
 		})
 	}
 }

@@ -2,8 +2,8 @@ package storage
 
 import (
 	"context"
-	"sync"
 
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -28,16 +28,19 @@ func (s statistics) Warm(env *expr.Env, planned *plan.Index, ranges []plan.Range
 	}
 	ctx, cancel := context.WithTimeout(env.Ctx, interiorWait)
 	defer cancel()
-	var loads sync.WaitGroup
+	loads := contain.NewGroup()
 	load := func(key []byte) {
-		s.look(func(snap *db.Snapshot) error {
-			_, _, err := snap.Estimate(ctx, kv.Point(key))
-			return err
+		loads.Go(func() error {
+			s.look(func(snap *db.Snapshot) error {
+				_, _, err := snap.Estimate(ctx, kv.Point(key))
+				return err
+			})
+			return nil
 		})
 	}
 	for _, span := range spans {
-		loads.Go(func() { load(span.Start) })
-		loads.Go(func() { load(span.End) })
+		load(span.Start)
+		load(span.End)
 	}
 	loads.Wait()
 }

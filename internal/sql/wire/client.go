@@ -3,7 +3,6 @@ package wire
 import (
 	"crypto/tls"
 	"errors"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/session"
 )
@@ -51,15 +51,15 @@ type client struct {
 // serve is a connection's goroutine.
 func (c *client) serve() {
 	defer c.hangUp()
-	defer func() {
-		if bug := recover(); bug != nil {
-			c.server.cfg.Logger.Error("a connection ended with a panic", "panic", bug, "stack", string(debug.Stack()))
-		}
-	}()
+	contain.Run(c.converse)
+}
+
+func (c *client) converse() error {
 	c.answer(c.fail(c.logIn()))
 	for c.goesOn() {
 		c.answer(c.runCommand())
 	}
+	return c.failed
 }
 
 // answer ends an exchange. It is the only place where a whole reply leaves, so that a short one is a single write.

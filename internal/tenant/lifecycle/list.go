@@ -7,9 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -46,7 +45,7 @@ func (s *Manager) Windows(ctx context.Context, name string) ([]Window, error) {
 	}
 	slices.SortFunc(windows, func(a, b Window) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Latest, b.Latest)) })
 
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(32)
 	for i := range windows {
 		w := &windows[i]

@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -22,7 +21,7 @@ const parallelBarriers = 32
 func (c *Cache) AwaitCommits(ctx context.Context, databases ...Database) error {
 	ctx, cancel := base.Uninterrupted(ctx)
 	defer cancel()
-	var group errgroup.Group
+	group := contain.NewGroup()
 	group.SetLimit(parallelBarriers)
 	for _, d := range databases {
 		group.Go(func() error {

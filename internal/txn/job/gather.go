@@ -6,9 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
@@ -24,7 +23,7 @@ type piece struct {
 // gather makes runs of the pieces that produce sends. One is filled while the last is being written.
 func (j *Job) gather(ctx context.Context, produce func(ctx context.Context, add func(piece) error) error) error {
 	full := make(chan []piece)
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.Go(func() error {
 		defer close(full)
 		var pieces []piece

@@ -3,7 +3,7 @@ package job
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/varvedb/varve/internal/base/contain"
 )
 
 // task is one step of a pipeline.
@@ -18,7 +18,7 @@ type outcome[T any] struct {
 // consume in the same order. Errors keep that order too, so the first bad row is the one reported.
 // produce and consume each have a goroutine. It returns when all have ended.
 func inOrder[T any](ctx context.Context, width int, produce func(context.Context, func(task[T]) error) error, consume func(context.Context, T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	running, results := make(chan struct{}, width), make(chan chan outcome[T], width)
 	start := func(work task[T]) error {
 		result := make(chan outcome[T], 1)
