@@ -170,10 +170,10 @@ sim-replay:
 	$(GO_TEST) -cpu 1,4 -count=50 -failfast ./internal/lab/sim -run '^$(SIM)$$' -first $(SEED) -seeds 1 -story
 
 seasons:
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/jobs -first $(FIRST) -seeds 2000
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/backups -run TestBackups -first $(FIRST) -seeds 200
+	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
+	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
+	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/jobs -first $(FIRST) -seeds 2000
+	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/backups -run TestBackups -first $(FIRST) -seeds 200
 
 # Measurements in virtual time, at their smallest sizes. They print tables, and fail on an error or a broken invariant.
 surveys:
@@ -184,11 +184,11 @@ surveys:
 planted: planted-tests planted-drills
 
 planted-tests:
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/planted -planted test
+	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/planted -planted test
 
 # A drill runs a cluster with real leases, so each is given two cores.
 planted-drills:
-	$(GO_TEST) -count=1 -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) -v ./internal/lab/sim/planted -planted drill
+	$(GO_TEST) -count=1 -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) ./internal/lab/sim/planted -planted drill
 
 # Those that varve verify catches in a drill, again under its random load. It wants a quiet machine.
 planted-outside:
