@@ -394,7 +394,7 @@ Owners were killed, stopped, paused and moved, and came back with their own, old
 ### Two failures that were seen once
 
 - **`TestAnAccountThatKeepsEndingNodesIsHeldOff`.** A crash was [forgotten if no witness answered in time](bugs/a-crash-counted-only-after-a-restart.md). That is fixed, but no log shows that it was the cause.
-- **`TestBackups` is still not traced.** Its four usual seeds passed 1,000 times each, and 1,500 fresh ones once. So did 150 runs each of the first ten at the parent of cfc4740a, so nothing shows that this fix was its cure.
+- **`TestBackups`** was not traced then. Its four usual seeds passed 1,000 times each, and 1,500 fresh ones once. It [failed again, for a real fault](bugs/a-successors-archive-was-not-used-in-a-recovery.md), though no log shows that the first had the same cause.
   A later run of 2,260 seeds on loaded cores, with a stricter judge of salvages, passed too. That judge had first failed on seed 8, for a real fault: with a missing large value, the newest archive was not read for the report. Failed seeds are now kept in `TestSeedsThatHaveFailed`.
 
 ## Functions, temporary tables, search and `RETURNING` together

@@ -118,6 +118,10 @@ func (s *search) examine(ctx context.Context, r wal.Record) error {
 }
 
 func (s *search) require(ctx context.Context, ref base.BlobRef) error {
+	if ref.ID.Epoch > s.Newest.Epoch { // which the recovered database would take for one of its own
+		s.Obstacle = unnamedLog
+		return nil
+	}
 	missing, err := s.lacks(ctx, ledger.BlobObject(ref))
 	if missing != "" {
 		s.Obstacle = fmt.Sprintf("it needs %s, which is missing", missing)
@@ -132,7 +136,7 @@ func (s *search) followRemnants(ctx context.Context, after base.ObjectID) error 
 	var archives []base.ObjectID
 	for id, name := range s.listed.All {
 		// An ancestor's log goes on past the fork, so only the timeline can say which of its archives are shared.
-		if id.Compare(after) > 0 && id.Epoch <= s.Newest.Epoch && s.log.Lineage.Owner(id) == s.DB && name == s.log.Lineage.Archive(id) {
+		if id.Compare(after) > 0 && s.log.Lineage.Owner(id) == s.DB && name == s.log.Lineage.Archive(id) {
 			archives = append(archives, id)
 		}
 	}
@@ -141,7 +145,12 @@ func (s *search) followRemnants(ctx context.Context, after base.ObjectID) error 
 		if g, ok := groupWith(groups, s.Last.Seq+1); ok {
 			err = s.follow(ctx, g)
 		} else if len(archives) > 0 && read <= s.Last.Seq {
-			read, err = s.addArchive(ctx, archives[0], groups)
+			archived := make(map[base.Seq]wal.Group)
+			read, err = s.addArchive(ctx, archives[0], archived)
+			if g, ok := groupWith(archived, s.Last.Seq); ok && g.Times[s.Last.Seq-g.First] != s.Last.Time {
+				s.Obstacle = "the source gave up the commit before it"
+			}
+			maps.Copy(groups, archived)
 			archives = archives[1:]
 		} else {
 			break

@@ -15,10 +15,11 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-// noticeUnnamedLogs looks for commits that have overtaken the manifest which names their log. It does not
-// follow them: that manifest also says where the log before them ends, and what has been given up.
+const unnamedLog = "the manifest that names its log is missing"
+
+// noticeUnnamedLogs looks for commits that have overtaken the manifest which names their log. It follows
+// no segments: that manifest also says where the log before them ends, and what has been given up.
 func (s *search) noticeUnnamedLogs(ctx context.Context, after base.ObjectID) error {
-	const obstacle = "the manifest that names its log is missing"
 	newest := after // of its own archives
 	for id, name := range s.listed.All {
 		if s.log.Lineage.Owner(id) == s.DB && id.Compare(newest) > 0 && name == s.log.Lineage.Archive(id) {
@@ -29,7 +30,7 @@ func (s *search) noticeUnnamedLogs(ctx context.Context, after base.ObjectID) err
 		if _, err := s.addArchive(ctx, newest, archived); err != nil {
 			return err
 		}
-		s.notice(archived, obstacle)
+		s.notice(archived, unnamedLog)
 	}
 	epochs, shared, err := s.logsWithSegments(ctx)
 	if err != nil {
@@ -40,14 +41,14 @@ func (s *search) noticeUnnamedLogs(ctx context.Context, after base.ObjectID) err
 		if err != nil {
 			return err
 		}
-		s.notice(groups, obstacle)
+		s.notice(groups, unnamedLog)
 	}
 	for log := range shared {
 		groups, err := sharedlog.Traces(ctx, s.Store, s.DB, log)
 		if err != nil {
 			return err
 		}
-		s.notice(groups, obstacle)
+		s.notice(groups, unnamedLog)
 	}
 	return nil
 }

@@ -79,7 +79,7 @@ func TestBackups(t *testing.T) {
 }
 
 func TestSeedsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{8} {
+	for _, seed := range []uint64{8, 182} {
 		simulate(t, seed, []simstore.Faults{simstore.Typical(), simstore.Hostile()}[seed%2], (*world).live)
 	}
 }
@@ -370,14 +370,61 @@ func TestCommitsThatOvertakeTheManifestOfTheirLogAreReported(t *testing.T) {
 					w.commit(kv.Write{Key: []byte("late"), Value: kv.NewValue(nil)})
 				}
 				time.Sleep(wait)
-				replicated := w.replicate(w.atHome, 0, true)
-				for _, e := range w.atHome.past() {
-					if !e.at.Before(began) && strings.Contains(e.name, "/manifest/") {
-						replicated.Delete(w.owner.ctx, []string{e.name})
-					}
-				}
-				w.salvage(replicated, time.Since(began))
+				w.salvage(w.withoutManifestsSince(began, true), time.Since(began))
 			})
 		}
 	}
+}
+
+// The successor's archive is all that is left of its predecessor's last commits.
+func TestAnArchiveThatOvertakesItsOwnersClaimIsUsed(t *testing.T) {
+	for _, withBlob := range []bool{false, true} {
+		simulate(t, 1, simstore.Quick(), func(w *world) {
+			w.sharesLogs = false
+			w.failOver(0)
+			w.age(10*time.Minute, func() {})
+			w.commit(kv.Write{Key: []byte("last"), Value: kv.NewValue(nil)})
+			time.Sleep(time.Millisecond)
+			began := time.Now()
+			w.failOver(0)
+			if withBlob { // which a copy that begins before the claim would take for its own
+				u := w.upload(w.noise(100))
+				defer u.Release()
+				w.judge("uploading", u.Wait(w.owner.ctx))
+				w.commit(kv.Write{Key: []byte("blob"), Value: kv.NewValue(nil, u.Ref)})
+			}
+			time.Sleep(5 * time.Minute)
+			w.salvage(w.withoutManifestsSince(began, true), time.Since(began))
+		})
+	}
+}
+
+func (w *world) withoutManifestsSince(t time.Time, deletes bool) objstore.Bucket {
+	replicated := w.replicate(w.atHome, 0, deletes)
+	for _, e := range w.atHome.past() {
+		if !e.at.Before(t) && strings.Contains(e.name, "/manifest/") {
+			replicated.Delete(w.owner.ctx, []string{e.name})
+		}
+	}
+	return replicated
+}
+
+func TestACommitThatWasGivenUpIsNotJoinedToThoseThatTookItsPlace(t *testing.T) {
+	simulate(t, 1, simstore.Quick(), func(w *world) {
+		w.sharesLogs = false
+		w.failOver(0)
+		w.age(10*time.Minute, func() {})
+		w.commit(kv.Write{Key: []byte("given up"), Value: kv.NewValue(nil)})
+		before, events := slices.Clone(w.states), w.atHome.past()
+		w.atHome.Delete(w.owner.ctx, []string{events[len(events)-1].name})
+		time.Sleep(time.Millisecond)
+		began := time.Now()
+		w.failOver(0)
+		for range 2 {
+			w.commit(kv.Write{Key: []byte("instead"), Value: kv.NewValue(nil)})
+		}
+		time.Sleep(5 * time.Minute)
+		w.states = before
+		w.salvage(w.withoutManifestsSince(began, false), time.Since(began))
+	})
 }
