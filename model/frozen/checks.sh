@@ -1,0 +1,25 @@
+# What check.sh does with the model of a frozen owner.
+
+configurations='
+# name      TICKS LEASE RESTARTS
+one-restart 4     2     1
+'
+
+rules='
+# BUG_...          configuration promise
+OWN_CLOCK          one-restart   fresh
+SILENCE_CONFIRMS   one-restart   fresh
+SHARE_OLD_QUESTION one-restart   fresh
+SHARE_OLD_SLOT     one-restart   fresh
+TIMED_FROM_WIN     one-restart   fresh
+IGNORE_RESTART     one-restart   fresh
+FROZEN_TOGETHER    one-restart   fresh
+'
+
+scenarios='
+# varve.pml      configuration
+WithoutStore     one-restart
+WithoutWitness   one-restart
+AfterShortFreeze one-restart
+DuringTakeover   one-restart
+'
