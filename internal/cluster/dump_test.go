@@ -1,10 +1,13 @@
 package cluster_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/server"
 )
 
 const (
@@ -85,5 +88,40 @@ func TestADumpThatCannotReadItsMomentIsDisconnected(t *testing.T) {
 	if got := dump.must("use e").run("show tables"); got == "(s)" {
 		t.Errorf("got %s", got)
 	}
+	dump.expect("disconnected", "select 1")
+}
+
+func TestADumpHasWhatANodeWithALaterClockHasAcknowledged(t *testing.T) {
+	r := newRig(t, func(cfg *server.Config) {
+		if cfg.Cluster.Name == "c" {
+			ahead := clock.NewFaulty(clock.Runtime())
+			ahead.Set(900*time.Millisecond, 0) // which no reply of the store can show
+			cfg.Clock = ahead
+		}
+	})
+	r.dial("a", "root@/").must("create database e", "call varve.move('e', 'c')", "create table e.s (v int)", "do sleep(1)", "insert into e.s values (10)")
+	dump := r.dial("a", asDumpTool).must("start transaction with consistent snapshot", "use d", "select * from t", "use e")
+	dump.expect("(10)", "select v from s")
+}
+
+// The listing is too long for one batch, and its database moves before its last row.
+func TestADumpsLongListingOutlastsAMove(t *testing.T) {
+	r := newRig(t, nil)
+	root := r.dial("a", "root@/d").must("create table wide (c" + strings.Join(strings.Split("0123456789", ""), " int, c") + " int)")
+	listed := r.dial("a", asDumpTool).must("use d").start(`select repeat('x', 200000), sleep(if(column_name = 'c9', 3, 0)), 'row'
+		from information_schema.columns where table_schema = 'd' and table_name = 'wide'`)
+	time.Sleep(time.Second)
+	r.nodes["b"].inbound.Cut()
+	r.nodes["b"].Close()
+	if got := <-listed; strings.Count(got, "row") != 10 {
+		t.Errorf("got %.100s", got)
+	}
+	root.must("do 1")
+}
+
+func TestADumpWhoseListingIsInterruptedIsDisconnected(t *testing.T) {
+	dump := newRig(t, nil).dial("a", asDumpTool).must("use d", "set max_execution_time = 1")
+	dump.expect("error 1193", "select @@only_some_servers_have_this")
+	dump.expect("error 3024", listing+" and not sleep(60)")
 	dump.expect("disconnected", "select 1")
 }

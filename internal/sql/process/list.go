@@ -25,6 +25,9 @@ type List struct {
 // NewList returns an empty list, whose uptime starts now.
 func NewList() *List { return &List{started: time.Now()} }
 
+// Uptime returns the age of the list.
+func (l *List) Uptime() time.Duration { return time.Since(l.started) }
+
 // Add lists a new process.
 func (l *List) Add(p *Process) {
 	l.mu.Lock()
@@ -144,7 +147,7 @@ func (l *List) Status() map[string]int64 {
 		}
 	}
 	// Tools divide by these, so the first second counts as one.
-	uptime := int64(time.Since(l.started).Seconds()) + 1
+	uptime := int64(l.Uptime().Seconds()) + 1
 	all := map[string]int64{
 		"Uptime": uptime, "Uptime_since_flush_status": uptime,
 		"Connections": l.connections, "Max_used_connections": l.mostAtOnce,

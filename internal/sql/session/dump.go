@@ -9,8 +9,10 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -50,6 +52,9 @@ func (s *Session) IsDump() bool { return s.dumping() }
 // dumpRetryPause keeps a statement that fails at once from spinning.
 const dumpRetryPause = 100 * time.Millisecond
 
+// mostDumpShortages ends the repetition of a statement that will never have enough memory.
+const mostDumpShortages = 600
+
 // runForDump is runUnlessLost on the node that a dump tool is connected to.
 func (s *Session) runForDump(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	use, _ := req.Statement.AST.(*sqlparser.Use)
@@ -58,30 +63,42 @@ func (s *Session) runForDump(ctx context.Context, req *request, stream func(*Res
 		s.router.leaveLink()
 		s.tx.mode, s.tx.moment = txnmode.Past, moment
 	}
-	repeatable, first, send := s.eventOf(req) == txnmode.Aside, *req, stream
-	if stream != nil {
-		send = func(batch *Result) error {
-			repeatable = false
-			return stream(batch)
+	if begin, ok := req.Statement.AST.(*parse.Begin); ok && begin.Snapshot {
+		if err := clock.Sleep(ctx, s.engine.untilClocksAgree()); err != nil {
+			return nil, err
 		}
 	}
-	for {
-		result, err := s.runBehindOpener(ctx, req, send)
-		if !isPassingFault(err) || s.released {
+	if s.eventOf(req) != txnmode.Aside {
+		return s.runBehindOpener(ctx, req, stream)
+	}
+	for first, shortages := *req, 0; ; *req = first {
+		result, err := s.runBehindOpener(ctx, req, nil) // rows that had been sent could not be taken back
+		if sqlerr.OutOfMemory.Is(err) {
+			shortages++
+		}
+		passes := isPassingFault(err) || sqlerr.OutOfMemory.Is(err) && shortages < mostDumpShortages
+		if !passes || s.released || clock.Sleep(ctx, dumpRetryPause) != nil {
+			s.released = s.released || isFault(err) // the most that can be done to make the tool notice
 			return result, err
-		} else if !repeatable {
-			s.released = s.eventOf(req) == txnmode.Aside // the most that can be done to make it notice
-			return nil, err
 		}
-		select {
-		case <-ctx.Done():
-			s.released = true
-			return nil, err
-		case <-time.After(dumpRetryPause):
-		}
-		*req = first
 		s.ClearWarnings()
 	}
+}
+
+// untilClocksAgree returns how long it takes for every node's clock to pass the time of every commit that has been acknowledged.
+// A dump's moment is no earlier, so it lacks none of those in any database. A lone node has only its predecessor's clock to outwait.
+func (e *Engine) untilClocksAgree() time.Duration {
+	const apart = 2 * clock.MaxError
+	if e.cluster.Peers == nil {
+		return apart - e.processes.Uptime()
+	}
+	return apart
+}
+
+// isFault tells an error that hides an answer from one that is the answer, as when a tool asks for what only some servers have.
+func isFault(err error) bool {
+	faults := []sqlerr.Code{sqlerr.OutOfMemory, sqlerr.Interrupted, sqlerr.TimedOut, sqlerr.Corrupted}
+	return isPassingFault(err) || slices.ContainsFunc(faults, func(code sqlerr.Code) bool { return code.Is(err) })
 }
 
 func isPassingFault(err error) bool {
