@@ -16,6 +16,8 @@ func TestFeedTellsAReplicaAllThatItNeeds(t *testing.T) {
 			ALTER TABLE t PARTITION BY LIST (id) (PARTITION p VALUES IN (1))`,
 		"conversions": `CREATE TABLE t (e ENUM('10'), s VARCHAR(9), m ENUM('m', 'M') CHARSET binary); INSERT INTO t VALUES ('10', '2.5', 'M'), ('10', '1e2', 'm');
 			ALTER TABLE t MODIFY e JSON, MODIFY s BIT(32)`,
+		"floats": `CREATE TABLE t (d DOUBLE(8,2), f FLOAT(8,2), u DOUBLE); INSERT INTO t SELECT n * 97.131, n * 97.131, n / 7 FROM ` + numbers(3) + `;
+			ALTER TABLE t MODIFY d DOUBLE(10,2), MODIFY f FLOAT(12,4), MODIFY u DOUBLE UNSIGNED`,
 		"members": "CREATE TABLE t (m ENUM('m', 'M') CHARSET binary); CREATE TABLE shown AS SELECT * FROM t; INSERT INTO shown VALUES ('M')",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -183,7 +184,7 @@ func (d *Database) refuseConversion(ctx *sql.Context, old, now *catalog.Column, 
 	case types.IsJSON(from):
 		alike = false
 	case types.IsFloat(from): // MySQL does not round one that is only given places
-		alike = from.Type() != to.Type() && !types.IsBit(to) && !types.IsYear(to) && !isTime(to)
+		alike = (from.Type() != to.Type() || !strings.Contains(now.Bounds(), ",")) && !types.IsBit(to) && !types.IsYear(to) && !isTime(to)
 	case types.IsYear(to):
 		alike = !isTime(from)
 	case isTime(to):
