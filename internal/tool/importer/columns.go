@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -21,6 +22,7 @@ type column struct {
 	dataType string // such as "enum"
 	fullType string // such as "enum('a','b')"
 	digits   int    // after the decimal point, of a number or of a time's seconds
+	length   int64  // of a VARCHAR in characters, or of a TEXT in bytes
 	hidden   bool
 	parse    parser // nil for text and bytes, which are sent as they are
 }
@@ -37,7 +39,8 @@ var parsers = map[string]parser{
 }
 
 func (im *Import) readColumns(ctx context.Context, pool *sql.DB) (table []*column, _ error) {
-	rows, err := pool.QueryContext(ctx, `SELECT COLUMN_NAME, DATA_TYPE, COLUMN_TYPE, COALESCE(NUMERIC_SCALE, DATETIME_PRECISION, 0), EXTRA LIKE '%INVISIBLE%'
+	rows, err := pool.QueryContext(ctx, `SELECT COLUMN_NAME, DATA_TYPE, COLUMN_TYPE, COALESCE(NUMERIC_SCALE, DATETIME_PRECISION, 0), EXTRA LIKE '%INVISIBLE%',
+		COALESCE(IF(DATA_TYPE = 'varchar', CHARACTER_MAXIMUM_LENGTH, CHARACTER_OCTET_LENGTH), 0)
 		FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND LOWER(TABLE_NAME) = LOWER(?) ORDER BY ORDINAL_POSITION`, im.Database, im.CSV.Table)
 	if err != nil {
 		return nil, err
@@ -45,7 +48,7 @@ func (im *Import) readColumns(ctx context.Context, pool *sql.DB) (table []*colum
 	defer rows.Close()
 	for rows.Next() {
 		c := new(column)
-		if err := rows.Scan(&c.name, &c.dataType, &c.fullType, &c.digits, &c.hidden); err != nil {
+		if err := rows.Scan(&c.name, &c.dataType, &c.fullType, &c.digits, &c.hidden, &c.length); err != nil {
 			return nil, err
 		}
 		c.parse = parsers[c.dataType]
@@ -81,8 +84,9 @@ type values struct {
 	*CSV
 	mayRound bool // by --allow-warnings
 
-	mayUseComma bool // the file's separator is the one of countries that write 1,5
-	shownMark   byte // the decimal mark that the file has used so far, or zero
+	mayUseComma bool             // the file's separator is the one of countries that write 1,5
+	shownMark   byte             // the decimal mark that the file has used so far, or zero
+	rawBits     map[*column]bool // whether a BIT has come as bytes so far
 }
 
 // appendValue appends a field as a literal.
@@ -91,9 +95,14 @@ func (v *values) appendValue(rows []byte, c *column, text []byte, quoted bool) (
 	case !quoted && string(text) == v.Null:
 		return append(rows, "NULL"...), nil
 	case c.parse == nil:
-		return appendString(rows, text), c.checkText(text)
-	case c.dataType == "bit" && bytes.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }): // as MySQL exports it
-		return appendString(rows, text), nil
+		return appendString(rows, text), cmp.Or(c.checkText(text), v.checkSpaces(c, text))
+	case c.dataType == "bit" && len(text) > 0:
+		raw := bytes.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) // as MySQL exports it
+		if was, seen := v.rawBits[c]; seen && was != raw {
+			return nil, errors.New("is among both raw bytes and what could be digits; export the column as a number, by adding 0 to it")
+		} else if v.rawBits[c] = raw; raw {
+			return appendString(rows, text), nil
+		}
 	}
 	trimmed := string(bytes.TrimSpace(text))
 	if trimmed == "" {
@@ -108,10 +117,20 @@ func (v *values) appendValue(rows []byte, c *column, text []byte, quoted bool) (
 
 func (c *column) checkText(text []byte) error {
 	switch isList := c.dataType == "enum" || c.dataType == "set"; {
-	case isList && isDigits(string(bytes.TrimSpace(text))) && !strings.Contains(c.fullType, "'"+string(text)+"'"):
+	case isList && isDigits(strings.TrimPrefix(string(bytes.TrimSpace(text)), "+")) && !strings.Contains(c.fullType, "'"+string(text)+"'"):
 		return errors.New("is none of the column's values, and would be taken for the position of one; write the value itself")
 	case (isList || strings.HasSuffix(c.dataType, "char") || strings.HasSuffix(c.dataType, "text")) && !utf8.Valid(text):
 		return errors.New("is not UTF-8; name the file's encoding, as in --encoding windows-1252, which Excel uses in western countries")
+	}
+	return nil
+}
+
+// checkSpaces fails if the server would cut off those that end a text, of which it gives no warning.
+func (v *values) checkSpaces(c *column, text []byte) error {
+	if !bytes.HasSuffix(text, []byte(" ")) || v.mayRound {
+		return nil
+	} else if c.dataType == "varchar" && int64(utf8.RuneCount(text)) > c.length || strings.HasSuffix(c.dataType, "text") && int64(len(text)) > c.length {
+		return errors.New("is too long; change the column, or give --allow-warnings to cut off the spaces at its end")
 	}
 	return nil
 }

@@ -30,6 +30,7 @@ type csvReader struct {
 	values
 	columns []*column // of each field, or nil for one that has no name
 	header  []string
+	guessed bool // the separator was, so in a file of one column nothing has shown that it is one
 }
 
 // readCSV returns how many empty records it has passed over.
@@ -66,7 +67,7 @@ func (c *csvReader) isEmpty() bool {
 }
 
 func (c *csvReader) appendRow(rows []byte, at Place) (_ []byte, err error) {
-	if len(c.fields) < len(c.columns) {
+	if len(c.fields) < len(c.columns) || c.guessed && len(c.columns) == 1 && len(c.fields) > 1 {
 		return nil, c.errCount(at)
 	} else if slices.EqualFunc(c.fields, c.header, func(f field, name string) bool { return string(c.text(f)) == name }) && len(c.header) > 1 {
 		return nil, badInput(at, "this line repeats the header; remove it, or give the parts as files of their own")
@@ -107,7 +108,9 @@ func (c *csvReader) begin(table []*column) (head string, _ error) {
 		c.endOfLine()
 	}
 	if c.separator == 0 {
-		c.separator = c.chooseSeparator(table)
+		if err := c.chooseSeparator(table); err != nil {
+			return "", err
+		}
 	}
 	c.mayUseComma = c.separator == ';'
 	head = "INSERT INTO " + QuoteName(c.Table)
@@ -119,29 +122,39 @@ func (c *csvReader) begin(table []*column) (head string, _ error) {
 	return fmt.Sprintf("%s (%s) VALUES ", head, strings.Join(names, ",")), err
 }
 
-// chooseSeparator tries each of the usual ones on the first line, against the table. It takes a comma unless another fits better.
-func (c *csvReader) chooseSeparator(table []*column) (best byte) {
-	most := -1
+// chooseSeparator tries each of the usual ones against the table. It takes a comma unless another fits better.
+func (c *csvReader) chooseSeparator(table []*column) error {
+	most, rival := -1, byte(0)
 	for _, separator := range []byte(",;\t|") {
-		first := recordReader{lineReader: newLineReader(bytes.NewReader(c.peek(lookAhead)), c.File), separator: separator}
-		first.endsLinesWithCR = c.endsLinesWithCR
-		fits := 0
-		switch {
-		case first.read() != nil:
-		case c.Header:
-			for _, f := range first.fields {
-				if columnNamed(table, string(first.text(f))) != nil {
-					fits++
-				}
-			}
-		case len(first.fields) == len(visible(table)):
-			fits = 1
-		}
-		if fits > most {
-			best, most = separator, fits
+		if fits := c.fitOf(separator, table); fits > most {
+			c.separator, most, rival = separator, fits, 0
+		} else if fits == most && fits > 0 && !c.Header {
+			rival = separator
 		}
 	}
-	return best
+	if rival != 0 && len(visible(table)) > 1 {
+		return badInput(c.Place, "both %q and %q divide this line into the table's columns; say which is meant, with --separator", c.separator, rival)
+	}
+	c.guessed = true
+	return nil
+}
+
+// fitOf returns how many columns the header names, or else 1 if the first line has a field for each column.
+func (c *csvReader) fitOf(separator byte, table []*column) (fits int) {
+	first := recordReader{lineReader: newLineReader(bytes.NewReader(c.peek(lookAhead)), c.File), separator: separator}
+	first.endsLinesWithCR = c.endsLinesWithCR
+	switch {
+	case first.read() != nil:
+	case c.Header:
+		for _, f := range first.fields {
+			if columnNamed(table, string(first.text(f))) != nil {
+				fits++
+			}
+		}
+	case len(first.fields) == len(visible(table)):
+		fits = 1
+	}
+	return fits
 }
 
 // readHeader checks the header against the table at once, since a file that is something else may have no other line.

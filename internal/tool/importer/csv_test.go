@@ -147,6 +147,13 @@ func TestAValueIsKeptOrElseRefusedWithItsCure(t *testing.T) {
 		{"bit(8)", "00000101", plain, "!decimal number"},
 		{"enum('a','b')", "2", plain, "!position"},
 		{"enum('2','1')", "1", plain, "1"},
+		{"enum('-1','0','1')", "+1", plain, "!position"},
+		{"enum('+44','+1')", "+1", plain, "+1"},
+		{"set('a','b')", "+3", plain, "!position"},
+		{"varchar(3)", "abc  ", plain, "!--allow-warnings"},
+		{"varchar(3)", "éé ", plain, "éé "},
+		{"datetime", "2024-03-04 -05:00", plain, "!not a date"},
+		{"year", "0024", plain, "!four digits"},
 		{"varchar(9)", " 007 ", plain, " 007 "},
 	} {
 		err := f.importCSV("v "+c.column, fmt.Sprintf("v\n%q\n", c.field), importer.Config{}, c.format)
@@ -160,4 +167,26 @@ func TestAValueIsKeptOrElseRefusedWithItsCure(t *testing.T) {
 	}
 	f.must(f.importCSV("v decimal(8,2)", "v\n1.236\n", importer.Config{AllowWarnings: true}, plain))
 	f.expect("select v from shop.t", "1.24")
+}
+
+func TestAFileWithNoHeaderIsReadInOneWayOrRefused(t *testing.T) {
+	f := newFixture(t)
+	for _, c := range []struct{ columns, text, want string }{ // the rows, or after "!" a part of the refusal
+		{"v text, price decimal(8,2)", "Apfel;1,50\n", "!--separator"},
+		{"v text, price decimal(8,2)", "Apfel;1.50\n", "Apfel"},
+		{"v text", "f(a, b)\nreturn x;\n", "!--separator"},
+		{"v text", "a\nb\x1a", "a,b"},
+		{"v text", "\xff\xfe\x00\x00a\x00\x00\x00", "!UTF-32"},
+		{"v text", "\x00a\x00b\x00\n", "!UTF-16"},
+		{"n int, v bit(8)", "1,\x01\n2,0\n", "!raw bytes"},
+		{"n int, v bit(8)", "1, \n2,\x01\n", "!raw bytes"},
+	} {
+		f.exec("create database if not exists shop; drop table if exists shop.t; create table shop.t (" + c.columns + ")")
+		err := f.newImport(importer.Config{CSV: &importer.CSV{Table: "t", Null: `\N`}}, f.write("t.csv", c.text)).Run(t.Context())
+		if cure, refused := strings.CutPrefix(c.want, "!"); refused != (err != nil) || refused && !strings.Contains(err.Error(), cure) {
+			t.Errorf("%q: %v", c.text, err)
+		} else if !refused {
+			f.expect("select group_concat(v order by v) from shop.t", c.want)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"unicode/utf8"
@@ -43,13 +44,16 @@ type strictDecoder struct {
 
 func (d *strictDecoder) Transform(dst, src []byte, atEOF bool) (written, taken int, err error) {
 	if d.lenient == nil {
-		if len(src) < len(byteOrderMark) && !atEOF {
+		if len(src) < utf8.UTFMax && !atEOF {
 			return 0, 0, transform.ErrShortSrc
 		}
 		for mark, marked := range markedEncodings {
 			if bytes.HasPrefix(src, []byte(mark)) {
 				d.from = marked
 			}
+		}
+		if isUnreadable(src, d.from) {
+			return 0, 0, errors.New("the file is in UTF-32, or in UTF-16 with no byte order mark; save it in UTF-8, or give --encoding utf-16le or utf-16be")
 		}
 		d.lenient = d.from.NewDecoder()
 	}
@@ -64,4 +68,13 @@ func (d *strictDecoder) Transform(dst, src []byte, atEOF bool) (written, taken i
 		}
 	}
 	return written, taken, err
+}
+
+// isUnreadable judges by the zeros among a file's first bytes.
+func isUnreadable(start []byte, taken encoding.Encoding) bool {
+	if len(start) < utf8.UTFMax {
+		return false
+	}
+	everySecond := start[0]|start[2] == 0 && start[3] != 0 || start[1]|start[3] == 0 && start[0] != 0
+	return taken == unicode.UTF8 && everySecond || bytes.HasPrefix(start, []byte("\xff\xfe\x00\x00")) || bytes.HasPrefix(start, []byte("\x00\x00\xfe\xff"))
 }

@@ -39,7 +39,10 @@ type Config struct {
 	// AllowWarnings accepts values that the server changes to make them fit.
 	// Off by default: see --allow-warnings in cmd/varve/import.go.
 	AllowWarnings bool
-	Connections   int
+	// AcceptMySQLsJSON lets MariaDB's JSON functions change their meaning.
+	// Off by default: see --accept-mysql-json in cmd/varve/import.go.
+	AcceptMySQLsJSON bool
+	Connections      int
 
 	ChunkBytes int
 	// SmallTableBytes is the most of a dump's table that is loaded by an ordinary transaction, which starts sooner.
@@ -62,6 +65,7 @@ const numbering = 2
 type Import struct {
 	Config
 	files []file
+	began time.Time
 	name  string // tells it from other imports
 	// into is the database that is written: a dump's staging database, or else Database.
 	into string
@@ -85,11 +89,13 @@ type Import struct {
 func New(ctx context.Context, cfg Config) (*Import, error) {
 	cfg.Connections = cmp.Or(cfg.Connections, 8)
 	cfg.ChunkBytes, cfg.SmallTableBytes = cmp.Or(cfg.ChunkBytes, 1<<20), cmp.Or(cfg.SmallTableBytes, 4<<20)
-	files, err := listFiles(ctx, cfg.Paths, cfg.CSV != nil, cmp.Or(cfg.ListingLag, 15*time.Second))
+	cfg.ListingLag = cmp.Or(cfg.ListingLag, 15*time.Second)
+	began := time.Now()
+	files, err := listFiles(ctx, cfg.Paths, cfg.CSV != nil, cfg.ListingLag)
 	if err != nil {
 		return nil, err
 	}
-	im := &Import{Config: cfg, files: files, into: cfg.Database, name: fingerprint(files, numbering, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)}
+	im := &Import{Config: cfg, files: files, began: began, into: cfg.Database, name: fingerprint(files, numbering, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)}
 	if cfg.CSV == nil {
 		im.into = system.StagingName(cfg.Database, im.name)
 	} else if im.decode, err = decoderOf(cfg.CSV.Encoding); err != nil {
@@ -256,6 +262,7 @@ func (im *Import) importStatement(verb, table string) string {
 // readAll gives the whole input to a consumer. It returns what it has learnt of a dump.
 func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int64) (*script, error) {
 	whole := newScript(im.Database)
+	whole.acceptsMySQLsJSON = im.AcceptMySQLsJSON
 	im.empty.Store(0)
 	for _, f := range im.files {
 		to.beginFile(f)
@@ -266,7 +273,7 @@ func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int
 			} else if im.CSV == nil {
 				return readDump(r, f, k, whole)
 			}
-			empty, err := readCSV(r, values{CSV: im.CSV, mayRound: im.AllowWarnings}, im.columns, k)
+			empty, err := readCSV(r, values{CSV: im.CSV, mayRound: im.AllowWarnings, rawBits: map[*column]bool{}}, im.columns, k)
 			im.empty.Add(empty)
 			return err
 		})
@@ -284,6 +291,11 @@ func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int
 func (im *Import) checkListing(ctx context.Context) error {
 	if !slices.ContainsFunc(im.files, func(f file) bool { return f.fromMydumper || isURL(f.path) }) {
 		return nil
+	}
+	if slices.ContainsFunc(im.Paths, isURL) { // until then, listings and reads may all show what an object has replaced
+		if err := clock.Sleep(ctx, im.ListingLag-time.Since(im.began)); err != nil {
+			return err
+		}
 	}
 	now, err := listFiles(ctx, im.Paths, im.CSV != nil, 0)
 	switch {

@@ -169,3 +169,22 @@ func TestADirectoryIsListedUntilItStaysTheSame(t *testing.T) {
 	f.must(importWith(func(n int64) bool { return n >= 2 }))
 	f.expect("select sum(n) from shop.t", "3")
 }
+
+func TestAnObjectThatHasJustBeenReplacedIsNotImportedAsItWas(t *testing.T) {
+	f := newFixture(t)
+	const lag = 2 * time.Second
+	replaced := time.Now()
+	current := func(string, int64) mockObject {
+		if time.Since(replaced) < lag {
+			return mockObject{name: "shop.sql", text: "CREATE TABLE yesterday (n int);", etag: "a-2"}
+		}
+		return mockObject{name: "shop.sql", text: "CREATE TABLE today (n int);", etag: "b-2"}
+	}
+	im := f.newImport(importer.Config{}, "s3://dumps/shop.sql"+f.mockStore(func(int64) []mockObject { return []mockObject{current("", 0)} }, current))
+	im.ListingLag = lag
+	if err := im.Run(t.Context()); err == nil {
+		f.expect("show tables from shop", "today")
+	} else if !strings.Contains(err.Error(), "changed or replaced") {
+		t.Error(err)
+	}
+}

@@ -110,7 +110,7 @@ func (r *recordReader) readBare() (more bool) {
 	for {
 		b, ok := r.next()
 		switch {
-		case !ok, r.endsLine(b):
+		case !ok, r.endsLine(b), b == '\x1a' && r.atEnd():
 			return false
 		case b == r.separator:
 			return true

@@ -40,6 +40,8 @@ type script struct {
 
 	bulkLoading bulkLoading
 
+	fromMariaDB, acceptsMySQLsJSON bool
+
 	// These have folded names.
 	mayExist map[string]bool // every table, and perhaps other words
 	filled   map[string]bool // the tables that have had rows
@@ -77,6 +79,8 @@ func (sc *script) comment(at Place, text string) error {
 			return err
 		}
 		sc.unmatched = at
+	case strings.HasPrefix(text, "-- Server version"):
+		sc.fromMariaDB = strings.Contains(text, "MariaDB")
 	case strings.HasPrefix(text, "-- Dump completed"):
 		sc.unmatched, sc.unrestored, sc.hasContent = Place{}, Place{}, true // the database may really have been empty
 	}
@@ -216,6 +220,9 @@ func (sc *script) statement(at Place, text string) (s statement, err error) {
 	if s.kind, err = sc.classify(&s, ts); err == nil && s.kind >= definition {
 		sc.filling, sc.uncommitted = "", Place{}
 		sc.hasContent = sc.hasContent || s.kind != databaseOptions
+		if changed := CheckMariaDBsJSON(ts); changed != nil && sc.fromMariaDB && !sc.acceptsMySQLsJSON {
+			return s, &BadInput{at, changed}
+		}
 	}
 	return s, err
 }

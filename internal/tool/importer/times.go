@@ -41,7 +41,7 @@ func (v *values) date(c *column, text string) (string, error) {
 	}
 	clock, offset, err := readTime(parts[4])
 	switch {
-	case err != nil:
+	case err != nil, clock[0] == '-':
 		return "", errNoDate
 	case c.dataType == "date" && strings.Trim(clock, "0:.") != "" && !v.mayRound:
 		return "", errors.New("has a time of day, which a date does not keep; change the column, or give --allow-warnings to drop the time")
@@ -99,7 +99,7 @@ func (v *values) time(c *column, text string) (string, error) {
 }
 
 func (v *values) year(_ *column, text string) (string, error) {
-	if len(text) != 4 || !isDigits(text) {
+	if len(text) != 4 || !isDigits(text) || text[0] == '0' && text != "0000" {
 		return "", errors.New("is not a year of four digits; write it so")
 	}
 	return text, nil
