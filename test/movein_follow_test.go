@@ -78,3 +78,31 @@ func TestMovingInGoesOnAfterACutoverFallsSilent(t *testing.T) {
 	cutover.expect(1, "has taken over")
 	m.expectRefusal("DELETE FROM t", "3989")
 }
+
+func TestMovingInFollowsMariaDBsSpellings(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
+	m.inSession(`CREATE TABLE t (id INT PRIMARY KEY, n INT, up INT, CONSTRAINT t_chk_1 CHECK (n > 0)); CREATE TABLE was (n INT, CONSTRAINT was_chk_1 CHECK (n > 0));
+		CREATE TABLE u (f VARCHAR(9) CHECK (f REGEXP '^[a-z]+\\.x$'))`)
+	m.copyThenStop()
+	m.inSession(`ALTER TABLE t MODIFY n BIGINT; RENAME TABLE was TO now; ALTER TABLE now MODIFY n BIGINT; ALTER ONLINE TABLE now ADD m INT;
+		ALTER TABLE t ADD CONSTRAINT FOREIGN KEY fk (up) REFERENCES t (id); ALTER TABLE u ADD CHECK (f NOT REGEXP 'z'), ADD CHECK (INSTR(f, 'y') > 0);
+		CREATE TABLE w (s TEXT) CHARACTER SET utf8mb4, COLLATE utf8mb4_bin`)
+	m.cutOver(0)
+	m.expectEqual()
+	m.expectRefusal("INSERT INTO t VALUES (1, 0, NULL)", "3819")
+}
+
+func TestMovingInNamesMariaDBsJSONFunctions(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
+	m.inSession("CREATE TABLE plain (doc JSON)")
+	m.copyThenStop()
+	m.inSession(`CREATE TABLE t (doc JSON, paid TEXT AS (JSON_VALUE(doc, '$.paid'))); CREATE VIEW v AS SELECT JSON_OBJECT('b', 1, 'a', doc) AS o FROM plain;
+		CREATE TRIGGER g BEFORE INSERT ON plain FOR EACH ROW SET NEW.doc = json_set (NEW.doc, '$.a', 1)`)
+	named := []string{"table t: it uses JSON_VALUE,", "view v: it uses JSON_OBJECT,", "trigger g: it uses JSON_SET,"}
+	m.start("--dry-run").expect(1, named...)
+	m.cutOver(1, named...)
+	m.start("--follow", "--accept-mysql-json").untilItSays(readyForCutover)
+	m.cutOver(0)
+}

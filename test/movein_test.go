@@ -216,7 +216,11 @@ func (m *moving) cutOverWith(flags []string, status int, patterns []string) stri
 	m.t.Helper()
 	execute(m.t, m.old, "SET GLOBAL read_only = ON")
 	defer m.old.Exec("SET GLOBAL read_only = OFF")
-	return m.varve(append([]string{"cutover", m.name}, flags...)...).expect(status, patterns...)
+	said := m.varve(append([]string{"cutover", m.name}, flags...)...).expect(status, patterns...)
+	if strings.Contains(said, "copied again") && !strings.Contains(fmt.Sprint(patterns), "copied again") { // which would hide DDL that was followed wrongly
+		m.t.Errorf("the cutover has copied a table again")
+	}
+	return said
 }
 
 // inSession runs statements on a connection of their own.
@@ -446,8 +450,6 @@ func TestMovingInStopsBeforeAGap(t *testing.T) {
 			{"SET binlog_row_image = MINIMAL; UPDATE t SET n = 3", "partial row image"},
 			{"SET " + partialJSON + "; UPDATE t SET doc = JSON_SET(doc, '$[0]', 3)", "partial row image"},
 			{"XA START 'x'; UPDATE t SET n = 3; XA END 'x'; XA PREPARE 'x'; XA ROLLBACK 'x'", "XA"},
-			{"CREATE DATABASE far; RENAME TABLE t TO far.t", "spans two databases"},
-			{"CREATE DATABASE past; CREATE TABLE past.t LIKE t; ALTER TABLE past.t PARTITION BY HASH (id); ALTER TABLE past.t EXCHANGE PARTITION p0 WITH TABLE t", "spans two databases"},
 			{"CREATE DATABASE archive; USE archive; CREATE TABLE t (id INT); CREATE VIEW $DB.v AS SELECT id FROM t", "spans two databases"},
 			{"CREATE TABLE u (p POINT NOT NULL, SPATIAL KEY (p))", "SPATIAL"},
 			{"SET sql_log_bin = 0; INSERT INTO t (id) VALUES (2); SET sql_log_bin = 1; FLUSH BINARY LOGS; CREATE TABLE u (id INT); DELETE FROM t", "lacks a row"},

@@ -49,6 +49,11 @@ no other writes until "varve cutover".`,
 	// Turn it on after an import has failed on such values, if clipping them is acceptable.
 	// Journal: journal/importing.md, under "Finding the line".
 	flags.BoolVar(&cfg.AllowWarnings, "allow-warnings", false, "accept a CSV file's values that must be rounded, or a dump's that its sql_mode lets the server change, to make them fit")
+	// Gain: MariaDB's views, code and expressions that call JSON functions are imported.
+	// Off because those can answer otherwise in Varve, with no error.
+	// Turn it on once you have checked each one that the import names.
+	// Journal: journal/bugs/mariadbs-json-functions-changed-their-meaning.md.
+	flags.BoolVar(&cfg.AcceptMySQLsJSON, "accept-mysql-json", false, "let the JSON functions in MariaDB's definitions take MySQL's meaning")
 	flags.StringVar(&csv.Table, "table", "", "the files are CSV, for the `table` of this name")
 	flags.BoolVar(&csv.Header, "header", true, "each CSV file's first line names its columns")
 	flags.StringVar(&csv.Null, "null", `\N`, "the `text` of a CSV field that is NULL, when it is not in quotes")
@@ -65,7 +70,7 @@ no other writes until "varve cutover".`,
 		case move.From != "" && (len(args) > 1 || csv.Table != "" || cfg.Replace || cfg.AllowWarnings):
 			return nil, "", usageError("--from takes no files, --table, --replace or --allow-warnings")
 		case move.From != "":
-			move.Database, move.Connections = args[0], cfg.Connections
+			move.Database, move.Connections, move.AcceptMySQLsJSON = args[0], cfg.Connections, cfg.AcceptMySQLsJSON
 			return move.run(cmd, admin)
 		case len(args) == 1 || move.Follow || move.dryRun:
 			return nil, "", usageError("give either files or --from, which --follow and --dry-run need")

@@ -28,13 +28,15 @@ type Position struct {
 	Offset uint32 `json:"offset"`
 	// Part counts the changes that have been taken of the next transaction, if that does not fit one commit.
 	Part int `json:"part,omitempty"`
+	// Left counts the rows of the last of those changes that are still to be made. See Advance.
+	Left int `json:"left,omitempty"`
 }
 
 func (p Position) String() string { return fmt.Sprintf("%s:%d", p.File, p.Offset) }
 
 // Before reports whether p is earlier in the log than q.
 func (p Position) Before(q Position) bool {
-	return cmp.Or(len(p.File)-len(q.File), cmp.Compare(p.File, q.File), cmp.Compare(p.Offset, q.Offset), p.Part-q.Part) < 0
+	return cmp.Or(len(p.File)-len(q.File), cmp.Compare(p.File, q.File), cmp.Compare(p.Offset, q.Offset), p.Part-q.Part, q.Left-p.Left) < 0
 }
 
 // Source is where a database comes from.
@@ -44,6 +46,8 @@ type Source struct {
 	Server string `json:"server"`
 	// Follows is false if the import ends with its first copy.
 	Follows bool `json:"follows"`
+	// AcceptsMySQLsJSON tells the cutover that the operator has given --accept-mysql-json.
+	AcceptsMySQLsJSON bool `json:"acceptsMySQLsJSON,omitempty"`
 }
 
 // Status is how far a database has moved in. It is zero for one that never began to.
@@ -66,6 +70,9 @@ const (
 	Claim Verb = "claim"
 	// Apply runs the Definition or makes the Changes, and moves the position.
 	Apply Verb = "apply"
+	// Advance is Apply for Changes whose cascades fit no commit. It goes on from anywhere between From and To, and stops
+	// within a cascade once it has written MostBytes. So it is repeated until the position is To.
+	Advance Verb = "advance"
 	// Note stores the importer's Note, which means nothing to the server.
 	Note Verb = "note"
 	// Open raises the Counters, and opens the database for writes.
@@ -85,6 +92,8 @@ type Step struct {
 	Note       []byte
 	Counters   map[string]uint64 // each table's next AUTO_INCREMENT number
 	Changes    []Change          `json:"-"`
+	Ends       []Position        `json:",omitempty"` // of each change, for Advance
+	MostBytes  int64             `json:",omitempty"`
 }
 
 // Definition is DDL of the source. It runs with the settings of the importer's session.

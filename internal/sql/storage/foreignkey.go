@@ -333,16 +333,25 @@ func (w *tableWriter) refuseOwnChild(old sql.Row) error {
 	return nil
 }
 
-// changeChild fires no trigger, and leaves ON UPDATE CURRENT_TIMESTAMP alone, as in MySQL.
-func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old, r sql.Row, change *cascade) (err error) {
+// fetchChild returns a row without Values if an earlier child's own cascade has come to it.
+func (w *tableWriter) fetchChild(ref *reference, key []byte) (child plan.StoredRow, err error) {
 	if ref.writer == nil {
 		if ref.writer, err = ref.other.newWriter(w.env); err != nil {
-			return err
+			return child, err
 		}
 	}
-	child, err := ref.writer.Fetch(key, false, 0)
-	if err != nil || child.Values == nil || slices.ContainsFunc(ref.theirs, func(i int) bool { return child.Values[i] == nil }) {
-		return err // an earlier child's own cascade has come to it
+	child, err = ref.writer.Fetch(key, false, 0)
+	if child.Values != nil && slices.ContainsFunc(ref.theirs, func(i int) bool { return child.Values[i] == nil }) {
+		child.Values = nil
+	}
+	return child, err
+}
+
+// changeChild fires no trigger, and leaves ON UPDATE CURRENT_TIMESTAMP alone, as in MySQL.
+func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old, r sql.Row, change *cascade) error {
+	child, err := w.fetchChild(ref, key)
+	if err != nil || child.Values == nil {
+		return err
 	}
 	if change.depth >= maxCascadeDepth {
 		return sqlerr.CascadeTooDeep.New("Foreign key cascade delete/update exceeds max depth of %d.", maxCascadeDepth)
@@ -350,7 +359,16 @@ func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old
 	if r == nil && action == cascadeAction {
 		return ref.writer.remove(child, change)
 	}
-	values := slices.Clone(child.Values)
+	values, err := w.changedChild(ref, action, child.Values, r)
+	if err != nil {
+		return err
+	}
+	return ref.writer.update(child, values, change)
+}
+
+// changedChild returns what an action makes of a child whose parent becomes r.
+func (w *tableWriter) changedChild(ref *reference, action string, child, r sql.Row) (_ sql.Row, err error) {
+	values := slices.Clone(child)
 	for at, i := range ref.theirs {
 		var misfit error
 		values[i] = nil
@@ -358,28 +376,28 @@ func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old
 			values[i], misfit, err = ref.writer.Convert(i, r[ref.own[at]], w.schema[ref.own[at]].Type, 1)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		} else if misfit != nil || values[i] == nil && !ref.writer.schema[i].Nullable {
-			return ref.errHasChildren(w.database)
+			return nil, ref.errHasChildren(w.database)
 		}
 	}
 	if action == cascadeAction {
 		if err := w.keepChild(ref, r, values); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if misfit, err := ref.writer.generateAfter(values, ref.theirs); err != nil || misfit != nil {
-		return cmp.Or(err, misfit)
+		return nil, cmp.Or(err, misfit)
 	}
 	// Release 0.1.0 allowed these actions on a generated column, whose expression has now undone them.
 	if ref.writer.generatesAny(ref.theirs) && !slices.ContainsFunc(ref.theirs, func(i int) bool { return values[i] == nil }) {
 		if action == setNullAction {
-			return ref.errHasChildren(w.database)
+			return nil, ref.errHasChildren(w.database)
 		} else if err := w.keepChild(ref, r, values); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return ref.writer.update(child, values, change)
+	return values, nil
 }
 
 // generateAfter is Generate for a cascade to some columns. It keeps the stored values that do not

@@ -126,6 +126,8 @@ func (d *Database) ImportStep(ctx *sql.Context, step *inbound.Step, define func(
 		return tx.Put(ctx, catalog.ImporterNoteKey, catalog.Encode(step.Note))
 	case inbound.Apply:
 		return d.applyStep(ctx, tx, step, define)
+	case inbound.Advance:
+		return d.advanceStep(ctx, tx, step)
 	default:
 		err = errBadStep(errors.New("unknown verb"))
 	}

@@ -32,6 +32,9 @@ type applier struct {
 	env     *expr.Env
 	rows    []rowChange // that are yet to be written
 	writers map[imageWriterKey]*imageWriter
+	counts  []int // of the rows of each change
+	// mostBytes, unless it is zero, has cascades go ahead of their rows: see inboundcascade.go.
+	mostBytes int64
 }
 
 type rowChange struct {
@@ -61,6 +64,7 @@ func (d *Database) newApplier(ctx *sql.Context, tx *txn.Txn, changes []inbound.C
 	const bytesPerValue, holdEvery = 32, 256 << 10
 	unheld := -int(heldBytes)
 	for _, c := range changes {
+		earlier := len(a.rows)
 		w, err := a.writer(c)
 		for r := codec.NewReader(c.Images); r.Len() > 0 && err == nil; {
 			err = a.readRow(w, c.Flags, r)
@@ -72,6 +76,7 @@ func (d *Database) newApplier(ctx *sql.Context, tx *txn.Txn, changes []inbound.C
 		if err != nil {
 			return nil, inTable(c.Table, err)
 		}
+		a.counts = append(a.counts, len(a.rows)-earlier)
 	}
 	if session(ctx).ImportChunk() >= 0 {
 		return a, nil
@@ -171,6 +176,8 @@ func (a *applier) apply(w *imageWriter, c plan.Change) error {
 			return err
 		}
 		return errRowNotFound.New("Table '%s' lacks a row that the source has changed", w.def.Name)
+	case a.mostBytes > 0:
+		return a.changeFromBelow(w.tableWriter, old, c.New, nil)
 	case c.New == nil:
 		return w.sink.Delete(old)
 	}

@@ -20,7 +20,7 @@ type cascade struct {
 const ofColumns = "\x00"
 
 // linkedTables is tables, each with the cascades from it.
-func (s *source) linkedTables(ctx context.Context) (map[string]*table, error) {
+func (s server) linkedTables(ctx context.Context) (map[string]*table, error) {
 	tables, err := s.tables(ctx)
 	if err != nil {
 		return nil, err
@@ -51,9 +51,13 @@ func (c cascade) mayDiffer() bool {
 	return slices.ContainsFunc(c.referenced, func(c column) bool { return integerBits[c.dataType] == 0 })
 }
 
+func (c change) mayCascade() bool {
+	return c.Flags&(inbound.HasOld|inbound.NoCascades) == inbound.HasOld
+}
+
 // keysOf returns the foreign keys that a change to parents takes from their children, and those that it may give them.
 func (c cascade) keysOf(parents change) (keys []string) {
-	if parents.Flags&inbound.HasOld == 0 || parents.Flags&inbound.NoCascades != 0 {
+	if !parents.mayCascade() {
 		return nil
 	}
 	referenced, suffix := &table{key: c.referenced}, ofColumns+joinColumns(c.columns, column.quoted)

@@ -19,6 +19,7 @@ type comparison struct {
 	Since  inbound.Position
 	Tables map[string]*tableComparison // by their names in lower case
 	Beats  int                         `json:",omitempty"` // see follower.beat
+	Astray []string                    `json:",omitempty"` // see again.go
 }
 
 type tableComparison struct {
@@ -67,7 +68,7 @@ func (m *Move) resumeComparing(ctx context.Context, status inbound.Status) (_ *c
 		}
 	}
 	if !usable || err != nil {
-		c.done = comparison{Since: status.Position, Tables: map[string]*tableComparison{}}
+		c.done = comparison{Since: status.Position, Tables: map[string]*tableComparison{}, Astray: c.done.Astray}
 	} else if status.Position.Before(c.done.Since) {
 		c.done.Since = status.Position
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -12,20 +13,20 @@ import (
 
 // In MariaDB a column has a check of its own, which goes when the column is defined anew. Varve keeps those under names that it
 // makes up, as MySQL does. It tells them from the table's other checks because each of those is given the name that it has in MariaDB.
+// A schema that was once in MySQL has such names there too, so the source is asked.
 
 var madeUpName = regexp.MustCompile(`_chk_\d+$`)
 
 // settleChecks has a CREATE TABLE or an ALTER TABLE do to the table's checks what it did in MariaDB.
-func (f *follower) settleChecks(ctx context.Context, def *definition) error {
-	s := def.lexed()
-	name, clauses := s.tableClauses()
-	table := object{kind: "TABLE", name: name}
+func (f *follower) settleChecks(ctx context.Context, def *definition, table object) error {
+	_, clauses := def.lexed().tableClauses()
 	if len(clauses) == 0 {
 		return nil
-	} else if s.at(0).Is("alter") {
-		if err := f.target.describe(ctx, &table); err != nil && !isOfSchemaChange(err) {
-			return err
-		}
+	}
+	named, err := f.source.texts(ctx, `SELECT TABLE_NAME, CONSTRAINT_NAME FROM information_schema.CHECK_CONSTRAINTS
+		WHERE CONSTRAINT_SCHEMA = ? AND CONSTRAINT_NAME LIKE '%chk%'`, f.source.database)
+	if err != nil {
+		return ofSource(err)
 	}
 	edits, taken := parse.Edits{}, map[string]bool{}
 	for _, part := range slices.Concat(table.lexed().inside().list(), clauses) {
@@ -35,7 +36,12 @@ func (f *follower) settleChecks(ctx context.Context, def *definition) error {
 	}
 	for _, clause := range clauses {
 		for _, check := range ownChecks(table.lexed(), clause.replacedColumn()) {
-			edits[before(clause.at(0))] += "DROP CHECK " + check + ", "
+			isNamed := func(row []string) bool { // Varve's has followed any rename of its table
+				return catalog.SameName(row[1], check.Value()) || catalog.SameName(row[0], table.name) && strings.HasSuffix(row[1], madeUpName.FindString(check.Value()))
+			}
+			if !slices.ContainsFunc(named, isNamed) {
+				edits[before(clause.at(0))] += "DROP CHECK " + check.Text + ", "
+			}
 		}
 		if at := clause.find("check"); clause.at(at).Is("check") && (at == 0 || clause.at(at-1).Is("add", "constraint")) {
 			n := 1
@@ -64,7 +70,7 @@ func (s statement) replacedColumn() string {
 }
 
 // ownChecks returns the names of a column's, in Varve's SHOW CREATE TABLE. Such a check cannot read a later column.
-func ownChecks(create statement, column string) (names []string) {
+func ownChecks(create statement, column string) (names []parse.Token) {
 	for _, check := range create.inside().list() {
 		if !check.at(2).Is("check") || !madeUpName.MatchString(check.at(1).Value()) {
 			continue
@@ -76,7 +82,7 @@ func ownChecks(create statement, column string) (names []string) {
 			}
 		}
 		if column != "" && catalog.SameName(owner, column) {
-			names = append(names, check.at(1).Text)
+			names = append(names, check.at(1))
 		}
 	}
 	return names

@@ -28,7 +28,7 @@ type conditional struct {
 func (s statement) conditional() *conditional {
 	var c conditional
 	first := 0
-	switch kind := slices.IndexFunc(s.tokens, func(t parse.Token) bool { return t.Is(ofDatabase...) }); {
+	switch kind := s.kind(); {
 	case s.at(kind).Is("index"):
 		c.table = s.names(kind)[0].name
 	case s.at(0).Is("alter") && s.at(kind).Is("table"):
@@ -65,9 +65,9 @@ func (s statement) clause(first, last int) clause {
 	return clause{s.text[start:s.at(i).Start] + s.text[name.Start:end], kind, name.Value(), s.at(i + 1).Is("exists")}
 }
 
-// settle rewords what MariaDB's DDL does by what a table has, once all DDL before it has run.
+// settle rewords DDL by what its table has, once all DDL before it has run.
 func (f *follower) settle(ctx context.Context, def *definition) error {
-	if def == nil || !f.source.isMariaDB() {
+	if def == nil {
 		return nil
 	}
 	for f.reachedSoFar().Before(f.defined) {
@@ -75,10 +75,21 @@ func (f *follower) settle(ctx context.Context, def *definition) error {
 			return err
 		}
 	}
-	if err := f.settleConditions(ctx, def); err != nil {
+	s, table := def.lexed(), object{kind: "TABLE"}
+	if kind := s.kind(); s.at(kind).Is("index") || s.at(0).Is("alter") && s.at(kind).Is("table") {
+		table.name = s.names(kind)[0].name
+		if err := f.target.describe(ctx, &table); err != nil && !isOfSchemaChange(err) {
+			return err
+		} else if s.namesDoubtfulIndex(table.lexed()) {
+			return def.failed(errDoubtfulIndex)
+		}
+	}
+	if !f.source.isMariaDB() {
+		return nil
+	} else if err := f.settleConditions(ctx, def); err != nil {
 		return err
 	}
-	return f.settleChecks(ctx, def)
+	return f.settleChecks(ctx, def, table)
 }
 
 // settleConditions gives a definition the clauses that apply. It leaves no text if none does.

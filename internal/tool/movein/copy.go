@@ -33,7 +33,7 @@ const (
 // copyAll makes the first copy, and returns its position. A snapshot ends with its connections, so
 // after any failure but Varve's the copy begins anew. After one of Varve's, only the unfinished tables do.
 func (m *Move) copyAll(ctx context.Context) (_ inbound.Position, err error) {
-	s := snapshot{ctx: ctx}
+	s := snapshot{ctx: ctx, followed: m.Follow}
 	m.report(func(p *Progress) { p.CopiedRows = 0 })
 	defer func() {
 		s.close()
@@ -45,7 +45,7 @@ func (m *Move) copyAll(ctx context.Context) (_ inbound.Position, err error) {
 	if err != nil || len(problems) > 0 {
 		return s.position, cmp.Or[error](err, &problems)
 	}
-	if err := m.takeSnapshot(ctx, &s, objects); err != nil {
+	if err := m.takeSnapshot(ctx, &s, objects, objects); err != nil {
 		return s.position, ofSource(err)
 	}
 	left, err := m.source.tables(ctx)
@@ -108,7 +108,7 @@ func (m *Move) copyTables(ctx context.Context, s *snapshot, left map[string]*tab
 			c.group.Go(func() error { return err })
 			err := c.group.Wait()
 			if err == nil && c.inBulk {
-				err = c.alter(ctx, fmt.Sprintf("FINISH IMPORT 'copy' AFTER %d CHUNKS", c.chunks.Load()))
+				err = c.named(c.alter(ctx, fmt.Sprintf("FINISH IMPORT 'copy' AFTER %d CHUNKS", c.chunks.Load())))
 			}
 			c.finished = err == nil
 			return err
@@ -139,7 +139,7 @@ type tableCopy struct {
 }
 
 func (c *tableCopy) alter(ctx context.Context, how string) error {
-	return c.named(c.define(ctx, "ALTER TABLE "+importer.QuoteName(c.name)+" "+how, forTables))
+	return c.define(ctx, "ALTER TABLE "+importer.QuoteName(c.name)+" "+how, forTables)
 }
 
 func (c *tableCopy) named(err error) error {
@@ -163,10 +163,11 @@ func (c *tableCopy) readRanges(s *snapshot) error {
 			return err
 		}
 		if after == nil && (last != nil || c.rows*c.rowBytes > rangeBytes) {
-			c.inBulk = true
-			if err := c.alter(c.ctx, "START IMPORT 'copy'"); err != nil {
+			const unsupported = 1235 // while the feed is on
+			err := c.alter(c.ctx, "START IMPORT 'copy'")
+			if c.inBulk = err == nil; !c.inBulk && importer.CodeOf(err) != unsupported {
 				s.idle <- conn
-				return err
+				return c.named(err)
 			}
 		}
 		condition := c.between(after, last)
@@ -216,7 +217,8 @@ func (c *tableCopy) send(images []byte, rows int64) error {
 	}
 	c.sentRows.Add(rows)
 	c.report(func(p *Progress) { p.CopiedRows, p.CopiedBytes = p.CopiedRows+rows, p.CopiedBytes+int64(len(images)) })
-	step := &inbound.Step{Verb: inbound.Apply, Changes: []inbound.Change{{Table: c.name, Flags: inbound.HasNew | inbound.NoCascades, Columns: len(c.columns), Images: images}}}
+	at := c.Progress().Position
+	step := &inbound.Step{Verb: inbound.Apply, From: at, To: at, Changes: []inbound.Change{{Table: c.name, Flags: inbound.HasNew | inbound.NoCascades, Columns: len(c.columns), Images: images}}}
 	c.group.Go(func() error {
 		const mostTries, pause = 100, 20 * time.Millisecond
 		defer c.senders.Release(int64(c.stepBytes()))

@@ -54,6 +54,7 @@ func (m *Move) tryCutover(ctx context.Context, status inbound.Status) (err error
 			return err
 		}
 	}
+	m.source.acceptsMySQLsJSON = status.Source.AcceptsMySQLsJSON
 	if err := m.source.checkReadOnly(ctx); err != nil {
 		return err
 	}

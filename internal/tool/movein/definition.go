@@ -21,7 +21,9 @@ import (
 type definition struct {
 	inbound.Definition
 	settings
-	replaces string // the table of a CREATE OR REPLACE TABLE
+	replaces string   // the table of a CREATE OR REPLACE TABLE
+	names    []string // of the objects that it defines, in lower case; none if it may write to others too
+	refusal  error    // why it cannot be followed, if that is plain from reading it
 }
 
 func (d *definition) lexed() statement { return d.settings.lex(d.Text) }
@@ -90,19 +92,23 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	s := statement{text, parse.LexQuoting(text, status.sqlMode&ansiQuotes != 0), string(e.Schema), r.isOurs}
 	if text, err = s.ours(); err == errWritesRows {
 		return nil, r.checkForeignWrite(ctx, s)
+	} else if err == errSpans {
+		return &definition{Definition: inbound.Definition{Text: s.text}, names: s.defined(), refusal: err}, nil
 	} else if text == "" {
 		r.isolated = false
 		return nil, err
 	} else if e.ErrorCode != 0 {
 		return nil, fmt.Errorf("a statement failed part of the way, with error %d: %.200q", e.ErrorCode, text)
 	}
-	def := &definition{settings: forTables}
+	def := &definition{settings: forTables, names: s.defined()}
 	def.Text, def.Original, def.Time = text, r.database, time.Unix(int64(h.Timestamp), 1000*int64(status.microseconds)).UTC()
 	def.foreignKeyChecks = status.flags&noForeignKeyChecks == 0 && s.at(1).Is("table") // other code may have a definer who has no grants here yet
 	if err := r.spellSettings(ctx, def, status); err != nil {
 		return nil, ofSource(err)
 	} else if !r.isOurs(s.current) && wording.ReadsCurrentDatabase(def.Text, def.sqlMode) {
-		return nil, errSpans(text)
+		def.refusal = errSpans
+	} else if s.inventsValues() {
+		def.refusal = errInventsValues
 	}
 	if r.isMariaDB() {
 		if s.at(1).Is("or") && s.at(3).Is("table") {

@@ -11,7 +11,7 @@ import (
 
 // tableClauses returns the columns, keys and other clauses of a CREATE TABLE or an ALTER TABLE.
 func (s statement) tableClauses() (table string, clauses []statement) {
-	kind := slices.IndexFunc(s.tokens, func(t parse.Token) bool { return t.Is(ofDatabase...) })
+	kind := s.kind()
 	if !s.at(kind).Is("table") || !s.at(0).Is("create", "alter") {
 		return "", nil
 	}
@@ -70,6 +70,9 @@ const mariaDBsJSON = "LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin"
 func fromMariaDB(s statement) string {
 	edits := parse.Edits{}
 	table, clauses := s.tableClauses()
+	if s.at(1).Is("online") {
+		edits[extentOf(s.at(1), s.at(1))] = ""
+	}
 	if table != "" || s.at(1).Is("database") {
 		s.collate(edits)
 	}
@@ -83,8 +86,12 @@ func fromMariaDB(s statement) string {
 	}
 	for _, clause := range clauses {
 		at := clause.find("foreign")
-		if index := clause.at(at + 2); index.Kind <= parse.Name && !index.Is("if") && !clause.has("constraint", "drop") {
-			edits[before(clause.at(at))] = "CONSTRAINT " + index.Text + " "
+		if index := clause.at(at + 2); index.Kind <= parse.Name && !index.Is("if") && !clause.has("drop") {
+			if !clause.has("constraint") {
+				edits[before(clause.at(at))] = "CONSTRAINT " + index.Text + " "
+			} else if clause.at(at - 1).Is("constraint") {
+				edits[before(clause.at(at))] = index.Text + " "
+			}
 		}
 	}
 	for _, variable := range s.variables() {
@@ -98,7 +105,7 @@ func fromMariaDB(s statement) string {
 
 // variables returns those of a routine or a trigger, and its parameters, each up to the end of its type.
 func (s statement) variables() (declared []statement) {
-	kind := slices.IndexFunc(s.tokens, func(t parse.Token) bool { return t.Is(ofDatabase...) })
+	kind := s.kind()
 	if s.at(kind).Is("procedure", "function") {
 		declared = s.from(kind).inside().list()
 	}
@@ -126,7 +133,9 @@ func (s statement) collate(edits parse.Edits) {
 		}
 		const longestCast = 7 // AS CHAR ( 1 ) CHARACTER SET
 		inCast := s.at(i+1).Is(")") && slices.ContainsFunc(s.tokens[max(0, i-longestCast):i], func(t parse.Token) bool { return t.Is("as") })
-		if rest := s.from(i); !inCast && !rest.at(rest.find(",", ")", "collate", "binary")).Is("collate", "binary") {
+		next := s.from(i).from(s.from(i).find(",", ")", "collate", "binary"))
+		asOption := next.at(0).Is(",") && (next.at(1).Is("collate") || next.at(1).Is("default") && next.at(2).Is("collate"))
+		if !inCast && !asOption && !next.at(0).Is("collate", "binary") {
 			edits[behind(t)] = " COLLATE utf8mb4_general_ci"
 		}
 	}

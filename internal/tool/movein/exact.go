@@ -66,6 +66,9 @@ func (s *source) describe(ctx context.Context, o *object) error {
 	} else if s.isMariaDB() {
 		o.create = fromMariaDB(o.lexed())
 	}
+	if changed := importer.CheckMariaDBsJSON(o.lexed().tokens); changed != nil && s.isMariaDB() && !s.acceptsMySQLsJSON {
+		o.refusal = changed.Error()
+	}
 	if importer.CodeOf(err) == databaseDenied {
 		o.refusal, err = "the source shows a ? among the members of a column, which may stand for an emoji; to tell, "+s.login.User+" needs the privilege CREATE TEMPORARY TABLES", nil
 	}

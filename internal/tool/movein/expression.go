@@ -67,8 +67,10 @@ func printed(e statement) statement {
 	return forTables.lex(text + array)
 }
 
+func namesText(t parse.Token) bool { return parse.IsIntroducer(t) && !t.Is("_binary") }
+
 func withoutIntroducers(e statement) string {
-	e.tokens = slices.DeleteFunc(e.tokens, func(t parse.Token) bool { return parse.IsIntroducer(t) && !t.Is("_binary") })
+	e.tokens = slices.DeleteFunc(e.tokens, namesText)
 	return e.normalized()
 }
 
@@ -85,7 +87,13 @@ func (s *source) reword(ctx context.Context, table string, e statement) (string,
 	if err := execute(ctx, conn, "SET sql_notes = 1"); err != nil {
 		return "", err
 	}
-	err = execute(ctx, conn, fmt.Sprintf("EXPLAIN /*M! EXTENDED */ SELECT %v AS e FROM %s AS t", printed(e), s.qualified(table)))
+	asked, edits := printed(e), parse.Edits{}
+	for _, t := range asked.tokens {
+		if s.isMariaDB() && namesText(t) { // after which it would print a string without its escapes
+			edits[extentOf(t, t)] = ""
+		}
+	}
+	err = execute(ctx, conn, fmt.Sprintf("EXPLAIN /*M! EXTENDED */ SELECT %s AS e FROM %s AS t", edits.Apply(asked.text), s.qualified(table)))
 	if importer.CodeOf(err) != 0 && !isTransient(err) { // the source cannot have it
 		return asVarvePrints(e), nil
 	} else if err != nil {

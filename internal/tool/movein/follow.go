@@ -1,17 +1,19 @@
 package movein
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/inbound"
-	"github.com/varvedb/varve/internal/tool/importer"
 )
 
 const (
@@ -32,6 +34,7 @@ type follower struct {
 	defined  inbound.Position // and the last of them that had DDL
 	sentAt   time.Time
 	inFlight chan flight
+	astray   []string // see again.go
 }
 
 // flight is a batch on its way.
@@ -52,21 +55,31 @@ func (m *Move) follow(ctx context.Context, status inbound.Status, meanwhile func
 	if f.comparer, err = m.resumeComparing(ctx, status); err != nil {
 		return err
 	}
-	if f.log, err = m.source.readLog(f.done.Since); err != nil {
+	if f.astray = f.done.Astray; f.astray != nil {
+		err = f.copyAgain(ctx)
+	} else {
+		err = f.applyLog(ctx, inbound.Position{}, meanwhile)
+	}
+	if ddl, ok := errors.AsType[*unfollowed](err); ok {
+		return f.noteAstray(ctx, ddl)
+	}
+	return err
+}
+
+// applyLog ends when meanwhile returns, or at a position unless that is zero.
+func (f *follower) applyLog(ctx context.Context, until inbound.Position, meanwhile func(*follower, context.Context) error) (err error) {
+	if f.log, err = f.source.readLog(f.done.Since); err != nil {
 		return err
 	}
 	defer f.log.syncer.Close()
-	f.log.batchBytes, f.log.applied, f.log.replay = m.batchBytes, status.Position, f.noteChanges
+	f.log.batchBytes, f.log.applied, f.log.replay, f.log.until = f.batchBytes, f.sent, f.noteChanges, until
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.sendBatches(ctx, group) })
 	group.Go(func() error { return f.recordOutcomes(ctx) })
-	group.Go(func() error { return m.target.watch(ctx) })
-	group.Go(func() error {
-		if err := meanwhile(f, ctx); err != nil {
-			return err
-		}
-		return errFinished
-	})
+	group.Go(func() error { return f.target.watch(ctx) })
+	if meanwhile != nil {
+		group.Go(func() error { return cmp.Or(meanwhile(f, ctx), errFinished) })
+	}
 	if err = group.Wait(); err == errFinished {
 		return nil
 	}
@@ -80,8 +93,10 @@ func (f *follower) sendBatches(ctx context.Context, group *errgroup.Group) error
 		bytes := min(int64(b.bytes), mostBytes)
 		if err := room.Acquire(ctx, bytes); err != nil {
 			return err
+		} else if err := f.passOverAstray(b); err != nil {
+			b, stop = &batch{}, err
 		} else if err := f.settle(ctx, b.definition); err != nil {
-			return err
+			b, stop = &batch{}, err
 		}
 		step, with := f.stepFor(b)
 		this := flight{b, f.sent, make(chan error, 1), stop}
@@ -92,7 +107,7 @@ func (f *follower) sendBatches(ctx context.Context, group *errgroup.Group) error
 		}
 		group.Go(func() error {
 			defer room.Release(bytes)
-			this.outcome <- f.commit(ctx, step, with)
+			this.outcome <- f.commit(ctx, b, step, with)
 			return nil
 		})
 		if stop != nil {
@@ -116,20 +131,45 @@ func (f *follower) stepFor(b *batch) (*inbound.Step, settings) {
 	return step, with
 }
 
-func (f *follower) commit(ctx context.Context, step *inbound.Step, with settings) error {
+func (f *follower) commit(ctx context.Context, b *batch, step *inbound.Step, with settings) error {
 	if step == nil {
 		return nil
+	} else if step.From.Left > 0 {
+		return f.advance(ctx, b, step)
 	}
 	err := f.target.run(ctx, step, with)
 	if err != nil && step.Definition != nil {
-		return fmt.Errorf("%w: %.200q", err, step.Definition.Text)
+		return b.definition.failed(err)
+	} else if !isTooLarge(err) || !slices.ContainsFunc(b.changes, change.mayCascade) {
+		return err
+	} else if again := f.advance(ctx, b, step); again != nil {
+		return fmt.Errorf("%w (after %w)", again, err)
 	}
-	return err
+	return nil
+}
+
+func isTooLarge(err error) bool {
+	const tooLarge = 50005
+	return errors.Is(err, &mysql.MySQLError{Number: outOfWorkMemory}) || errors.Is(err, &mysql.MySQLError{Number: tooLarge})
+}
+
+// advance makes a step in as many commits as its cascades need.
+func (f *follower) advance(ctx context.Context, b *batch, step *inbound.Step) error {
+	step.Verb, step.MostBytes = inbound.Advance, int64(wholeBatches*f.log.batchBytes)
+	for _, c := range b.changes {
+		step.Ends = append(step.Ends, c.end)
+	}
+	for {
+		if err := f.target.run(ctx, step, forRows); err != nil {
+			return err
+		} else if status, err := f.target.status(ctx); err != nil || !status.Position.Before(step.To) {
+			return err
+		}
+	}
 }
 
 // recordOutcomes takes them in the order of the log, so the error that it returns is the first.
 func (f *follower) recordOutcomes(ctx context.Context) error {
-	const tooLarge = 50005
 	for {
 		var next flight
 		select {
@@ -138,7 +178,7 @@ func (f *follower) recordOutcomes(ctx context.Context) error {
 			return ctx.Err()
 		}
 		err := <-next.outcome
-		if code := importer.CodeOf(err); (code == outOfWorkMemory || code == tooLarge) && next.bytes > leastBatchBytes && f.batchBytes > leastBatchBytes {
+		if isTooLarge(err) && len(next.changes) > 0 && f.batchBytes > leastBatchBytes {
 			f.batchBytes /= 2
 			return fmt.Errorf("%w: %w", errTryAgain, err)
 		} else if err != nil {

@@ -35,7 +35,7 @@ type batch struct {
 type change struct {
 	inbound.Change
 	rows [][]any
-	part int // of its transaction
+	end  inbound.Position
 }
 
 // wholeBatches is how many times batchBytes a transaction may be, and still commit as a whole.
@@ -50,6 +50,7 @@ type logReader struct {
 	// applied is how far the database has the log. What precedes that goes to replay, and into no batch.
 	applied inbound.Position
 	replay  func(*batch)
+	until   inbound.Position // where the reader is to end, unless that is zero
 
 	at         inbound.Position // after the last event
 	nextFile   string
@@ -85,7 +86,7 @@ func (s *source) readLog(from inbound.Position) (_ *logReader, err error) {
 	if s.variables["Ssl_version"] != "" || !s.login.AllowFallbackToPlaintext {
 		cfg.TLSConfig = s.login.TLS
 	}
-	from.Part = 0
+	from.Part, from.Left = 0, 0
 	r := &logReader{source: s, syncer: replication.NewBinlogSyncer(cfg), at: from, nextFile: from.File, savepoints: map[string]int{}}
 	if r.stream, err = r.syncer.StartSync(mysql.Position{Name: from.File, Pos: from.Offset}); err != nil {
 		r.syncer.Close()
@@ -127,7 +128,11 @@ func (r *logReader) gather(ctx context.Context, within time.Duration) (_ *batch,
 	waiting, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	for len(r.ready) == 0 && err == nil {
-		err = r.readEvent(ctx, waiting)
+		if r.until.File != "" && !r.next.end.Before(r.until) {
+			err = errFinished
+		} else {
+			err = r.readEvent(ctx, waiting)
+		}
 	}
 	if len(r.ready) == 0 {
 		r.cut()
@@ -233,7 +238,7 @@ func (r *logReader) takeRows(e *replication.RowsEvent) error {
 	if !r.isOurs(string(e.Table.Schema)) {
 		return nil
 	}
-	c := change{inbound.Change{Table: string(e.Table.Table), Flags: imagesOf[e.Type()], Columns: int(e.ColumnCount)}, e.Rows, r.at.Part + 1}
+	c := change{Change: inbound.Change{Table: string(e.Table.Table), Flags: imagesOf[e.Type()], Columns: int(e.ColumnCount)}, rows: e.Rows}
 	if c.Flags == 0 || slices.ContainsFunc(e.SkippedColumns, func(skipped []int) bool { return len(skipped) > 0 }) {
 		return fmt.Errorf("a change to table %s has a partial row image; every session needs binlog_row_image = FULL, and no binlog_row_value_options", c.Table)
 	}
@@ -241,6 +246,7 @@ func (r *logReader) takeRows(e *replication.RowsEvent) error {
 		c.Flags |= inbound.NoCascades
 	}
 	r.at.Part++
+	c.end = r.at
 	if !r.applied.Before(r.at) {
 		r.replay(&batch{changes: []change{c}})
 		return nil
@@ -333,7 +339,7 @@ func (r *logReader) rollBack(savepoint string) error {
 	} else if !known || from.Before(r.next.end) || from.Before(r.applied) {
 		return errors.New("a large transaction has rolled back rows that have been applied")
 	}
-	r.pending.changes = slices.DeleteFunc(r.pending.changes, func(c change) bool { return c.part > to })
+	r.pending.changes = slices.DeleteFunc(r.pending.changes, func(c change) bool { return c.end.Part > to })
 	return nil
 }
 

@@ -2,13 +2,14 @@
 //
 //	copy.go      a snapshot of the source, by ranges of keys, into bulk imports
 //	follow.go    the source's binary log (log.go), in batches, several on their way at once
+//	again.go     another copy of the tables whose DDL cannot be followed
 //	compare.go   every row once, and from then on those that the log changes
 //	cutover.go   the last of both, and then the database opens for writes
 //
 // Invariants:
 //   - All progress is in the database, and commits with what it describes: see package inbound.
 //   - Each attempt begins by claiming the database, so no step of an earlier attempt can commit during it.
-//   - The position never passes an event that has been neither applied nor shown to be about another database.
+//   - The position never passes an event that has been neither applied nor shown to be about another database, or about a table that is to be copied again.
 package movein
 
 import (
@@ -39,6 +40,9 @@ type Config struct {
 	Connections    int
 	// Quick has a cutover compare only the rows that the log has changed since they were compared.
 	Quick bool
+	// AcceptMySQLsJSON lets MariaDB's JSON functions change their meaning.
+	// Off by default: see --accept-mysql-json in cmd/varve/import.go.
+	AcceptMySQLsJSON bool
 	// Retrying hears why the work has to be resumed.
 	Retrying func(error)
 }
@@ -100,6 +104,7 @@ func (m *Move) Close() {
 
 func (m *Move) connect(ctx context.Context, database string) (err error) {
 	if m.source, err = openSource(ctx, m.From, m.Password); err == nil {
+		m.source.acceptsMySQLsJSON = m.AcceptMySQLsJSON
 		m.target, err = openTarget(m.Connect, database, "import")
 	}
 	return err
@@ -203,7 +208,7 @@ func (s *Stopped) Error() string {
 }
 
 func stoppedAt(at inbound.Position, err error) error {
-	if err == nil || isTransient(err) || errors.Is(err, context.Canceled) {
+	if _, curable := errors.AsType[*unfollowed](err); err == nil || curable || isTransient(err) || errors.Is(err, context.Canceled) {
 		return err
 	}
 	return &Stopped{at, err}

@@ -16,7 +16,8 @@ type snapshot struct {
 	ctx      context.Context // of its queries, to cancel one of which would end its connection
 	all      []*sql.Conn
 	idle     chan *sql.Conn
-	position inbound.Position // zero unless the log is to be followed
+	followed bool             // by the log
+	position inbound.Position // zero unless it is followed
 }
 
 // discard closes a connection, and does not return it to its pool with its locks or its transaction.
@@ -36,7 +37,7 @@ func execute(ctx context.Context, conn *sql.Conn, statements ...string) (err err
 }
 
 // takeSnapshot stops the source's commits only while the transactions begin. It fails unless the objects are still as given.
-func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects []object) error {
+func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []object) error {
 	s.idle = make(chan *sql.Conn, m.Connections)
 	for range m.Connections + 1 {
 		conn, err := m.source.raw.Conn(ctx)
@@ -53,14 +54,14 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects []object) 
 		s.idle <- readers[i]
 		return execute(ctx, readers[i], "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY")
 	})
-	if err == nil && m.Follow {
+	if err == nil && s.followed {
 		s.position, err = m.source.endOfAll(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	statements := []string{"UNLOCK TABLES", "BEGIN"}
-	for _, o := range objects {
+	for _, o := range toCopy {
 		if o.kind == "TABLE" { // from here on DDL has to wait
 			statements = append(statements, "DO (SELECT 1 FROM "+importer.QuoteName(o.name)+" LIMIT 0)")
 		}
@@ -73,7 +74,7 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects []object) 
 	} else if !sameDefinitions(objects, now) {
 		return fmt.Errorf("%w by a change of schema", errTryAgain)
 	}
-	if m.Follow {
+	if s.followed {
 		s.position, err = m.source.locate(ctx, s.position)
 	}
 	return err

@@ -46,6 +46,8 @@ type source struct {
 	login     *mysql.Config
 	variables map[string]string // the global ones, as they were at first
 	ahead     time.Duration     // how far its clock is of this machine's
+
+	acceptsMySQLsJSON bool
 }
 
 func parseURL(from, password string) (*mysql.Config, error) {
@@ -112,7 +114,7 @@ func (s *source) introduce(ctx context.Context) error {
 func (s *source) isMariaDB() bool { return strings.Contains(s.variables["version"], "MariaDB") }
 
 func (s *source) identity(follows bool) inbound.Source {
-	return inbound.Source{URL: s.url, Server: cmp.Or(s.variables["server_uuid"], s.variables["server_id"]) + "/" + s.database, Follows: follows}
+	return inbound.Source{URL: s.url, Server: cmp.Or(s.variables["server_uuid"], s.variables["server_id"]) + "/" + s.database, Follows: follows, AcceptsMySQLsJSON: s.acceptsMySQLsJSON}
 }
 
 // isOurs reports whether a name is that of the database that is moving.

@@ -88,10 +88,15 @@ func (s statement) ofWholeDatabase(i int) (string, error) {
 		return "", nil
 	case s.at(0).Is("drop") || s.at(1).Is("or"):
 		return "", errors.New("the source has dropped the database")
-	case s.at(0).Is("create") || !slices.ContainsFunc(s.tokens, func(t parse.Token) bool { return t.Is("character", "charset", "collate") }):
+	case s.at(0).Is("create") || !s.mentions("character", "charset", "collate"):
 		return "", nil
 	}
 	return "ALTER DATABASE " + s.text[s.at(i).Start:], nil
+}
+
+// kind returns the token that says what kind of object the statement defines.
+func (s statement) kind() int {
+	return slices.IndexFunc(s.tokens, func(t parse.Token) bool { return t.Is(ofDatabase...) })
 }
 
 // objectName is a name that a statement has.
@@ -143,14 +148,19 @@ func (s statement) ofObject(kind int) (string, error) {
 		}
 	}
 	switch {
-	case len(own) == 0:
+	case len(own) == 0, s.from(names[0].end).onlyArrangesPartitions():
 		return "", nil
 	case len(own) == len(names):
 		return strings.TrimSuffix(s.text, " START TRANSACTION"), nil // which MySQL adds to a CREATE TABLE whose rows follow
 	case s.at(0).Is("drop"):
 		return "DROP " + s.at(kind).Text + " IF EXISTS " + strings.Join(own, ", "), nil
 	}
-	return "", errSpans(s.text)
+	return "", errSpans
 }
 
-func errSpans(text string) error { return fmt.Errorf("a statement spans two databases: %.200q", text) }
+// onlyArrangesPartitions reports whether the rest of an ALTER TABLE leaves its rows alone, and changes only what Varve does not have.
+func (s statement) onlyArrangesPartitions() bool {
+	return s.at(1).Is("partition", "partitioning") && s.at(0).Is("add", "reorganize", "coalesce", "rebuild", "analyze", "optimize", "repair", "remove")
+}
+
+var errSpans = errors.New("a statement spans two databases")

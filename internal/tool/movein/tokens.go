@@ -49,6 +49,11 @@ func (s statement) find(words ...string) int {
 
 func (s statement) has(words ...string) bool { return s.find(words...) < len(s.tokens) }
 
+// mentions is has, within parentheses too.
+func (s statement) mentions(words ...string) bool {
+	return slices.ContainsFunc(s.tokens, func(t parse.Token) bool { return t.Is(words...) })
+}
+
 // after is empty if none of the words is found.
 func (s statement) after(words ...string) statement { return s.from(s.find(words...) + 1) }
 

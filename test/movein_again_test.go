@@ -1,0 +1,83 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestMovingInCopiesAgainWhatItCannotFollow(t *testing.T) {
+	fromEachServer(t, func(t *testing.T, old oldServer, node string) {
+		for i, c := range []struct{ statements, again string }{
+			{"ALTER TABLE t ADD id INT AUTO_INCREMENT PRIMARY KEY; DELETE FROM t WHERE n = -1", "t"},
+			{`ALTER TABLE t ADD id SERIAL; RENAME TABLE t TO u; CREATE TRIGGER later AFTER INSERT ON u FOR EACH ROW SET @a = 1; DROP TRIGGER g; CREATE TABLE t LIKE u;
+				SET foreign_key_checks = 0; CREATE TABLE c (id BIGINT UNSIGNED, FOREIGN KEY (id) REFERENCES u (id) ON DELETE CASCADE); SET foreign_key_checks = 1;
+				INSERT INTO c VALUES (1), (2); DELETE FROM u WHERE id = 1`, "t, u, later, g, c"},
+			{"ALTER TABLE parts DROP PARTITION low", "parts"},
+			{"ALTER TABLE parts ADD PARTITION (PARTITION top VALUES LESS THAN (30)); INSERT INTO parts VALUES (25); ALTER TABLE parts REMOVE PARTITIONING", ""},
+			{"CREATE DATABASE far; RENAME TABLE parts TO far.parts; DELETE FROM far.parts WHERE id = 5; RENAME TABLE far.parts TO back", "parts, back"},
+			{"CREATE DATABASE past; CREATE TABLE past.t (id INT PRIMARY KEY); ALTER TABLE parts EXCHANGE PARTITION low WITH TABLE past.t", "parts"},
+			{"ALTER TABLE child ADD UNIQUE (p, n); ALTER TABLE child ADD INDEX kept (p); ALTER TABLE child DROP INDEX p; INSERT INTO child VALUES (1, 1)", "child"},
+			{"/*M! ALTER TABLE parent ADD CONSTRAINT IF NOT EXISTS c CHECK (id < 999) */; DELETE FROM parent WHERE id = 1", "parent, child"},
+			{"/*M! ALTER TABLE child ADD u CHAR(36) DEFAULT UUID() */; DELETE FROM parent WHERE id = 1", "child"},
+		} {
+			if strings.HasPrefix(c.statements, "/*M!") && !old.mariaDB {
+				continue
+			}
+			m := newMoving(t, old, node, fmt.Sprint("shop", i))
+			m.inSession(`CREATE TABLE t (n INT); CREATE VIEW v AS SELECT n FROM t; CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW SET NEW.n = 1;
+				CREATE TABLE parts (id INT PRIMARY KEY) PARTITION BY RANGE (id) (PARTITION low VALUES LESS THAN (10), PARTITION high VALUES LESS THAN (20));
+				CREATE TABLE parent (id INT PRIMARY KEY); CREATE TABLE child (p INT, n INT, FOREIGN KEY (p) REFERENCES parent (id) ON DELETE CASCADE);
+				INSERT INTO parts VALUES (5), (15); INSERT INTO parent VALUES (1), (2); INSERT INTO child VALUES (1, 1), (2, 2)`)
+			m.copyThenStop()
+			first, err := m.source.Begin() // whose row is the first in the table, and the second in the log
+			must(t, err)
+			execute(t, first, "INSERT INTO t VALUES (-1)")
+			m.inSession("INSERT INTO t VALUES (-2)")
+			must(t, first.Commit())
+			m.inSession("INSERT INTO parent VALUES (3);" + c.statements + "; INSERT INTO parent VALUES (4)")
+			if c.again == "" {
+				m.cutOver(0)
+			} else {
+				m.cutOver(0, ": "+c.again+" copied again")
+			}
+			m.expectEqual()
+		}
+	})
+}
+
+func TestMovingInGoesOnOnceTheSourceHasUndoneWhatVarveRefuses(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
+	m.inSession("CREATE TABLE tally (n INT); CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT seq FROM seq_1_to_100001")
+	importer := m.start("--follow").untilItSays(readyForCutover)
+	m.varve("feed", m.name, "on").expect(0) // which allows no bulk import
+	m.inSession("INSERT INTO tally VALUES (1); ALTER TABLE t ADD s TEXT CHARSET gbk; INSERT INTO tally VALUES (2)")
+	importer.expect(1, "table t: .*gbk")
+	m.inSession("ALTER TABLE t DROP s; INSERT INTO tally VALUES (3); DELETE FROM t WHERE id = 7")
+	importer = m.start("--follow").untilItSays(readyForCutover)
+	m.inSession("INSERT INTO tally VALUES (4); DELETE FROM t WHERE id = 8")
+	m.cutOver(0)
+	importer.expect(0)
+	m.expectEqual()
+}
+
+func TestMovingInSplitsACascadeThatNoCommitHolds(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
+	m.inSession(`CREATE TABLE account (id CHAR(1) PRIMARY KEY, up CHAR(1), FOREIGN KEY (up) REFERENCES account (id) ON DELETE CASCADE); CREATE TABLE tally (n INT);
+		CREATE TABLE site (account CHAR(1) PRIMARY KEY, FOREIGN KEY (account) REFERENCES account (id) ON DELETE CASCADE ON UPDATE CASCADE);
+		CREATE TABLE event (id INT PRIMARY KEY, site CHAR(1), body TEXT, FOREIGN KEY (site) REFERENCES site (account) ON DELETE CASCADE ON UPDATE CASCADE);
+		CREATE TABLE remark (event INT, FOREIGN KEY (event) REFERENCES event (id) ON DELETE SET NULL);
+		INSERT INTO account (id) VALUES ('b'), ('c'), ('d'); INSERT INTO site SELECT id FROM account;
+		INSERT INTO event SELECT seq, ELT(LEAST(seq, 3), 'b', 'd', 'c'), REPEAT(MD5(seq), 250) FROM seq_1_to_18000; INSERT INTO remark VALUES (1), (3), (18000)`)
+	m.copyThenStop()
+	m.varve("feed", m.name, "on").expect(0) // so old rows count towards a commit
+	m.inSession(`INSERT INTO tally VALUES (1); UPDATE account SET id = CHAR(ASCII(id) - 1) ORDER BY id; INSERT INTO tally VALUES (2);
+		UPDATE account SET id = 'B' WHERE id = 'b'; UPDATE account SET up = id; DELETE FROM account WHERE id = 'b'; INSERT INTO tally VALUES (3)`)
+	m.start("--follow").until("it has begun a cascade", func() bool {
+		return m.status().Position.Left > 0 || len(rowsInOrder(t, m.target, "SELECT * FROM tally")) > 1
+	}).kill()
+	m.cutOver(0)
+	m.expectEqual()
+}
