@@ -100,7 +100,9 @@ func (v *values) appendValue(rows []byte, c *column, text []byte, quoted bool) (
 		raw := bytes.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) // as MySQL exports it
 		if was, seen := v.rawBits[c]; seen && was != raw {
 			return nil, errors.New("is among both raw bytes and what could be digits; export the column as a number, by adding 0 to it")
-		} else if v.rawBits[c] = raw; raw {
+		}
+		v.rawBits[c] = raw
+		if raw {
 			return appendString(rows, text), nil
 		}
 	}
