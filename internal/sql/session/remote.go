@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
@@ -69,6 +70,7 @@ func (r *router) messageFor(req *request, lends bool) forward.Request {
 func (r *router) exchange(ctx context.Context, message *forward.Request, stream func(*Result) error) (reply forward.Reply, involved bool, err error) {
 	s := r.local
 	var rows [][]sqltypes.Value // for a caller that takes no batches
+	var unkept error            // why this node has no room for a cursor's rows
 	reply, err = r.remote.link.Run(ctx, message, forward.Client{
 		Stream: func(batch *sqltypes.Result) error {
 			defer s.dropReply()
@@ -76,8 +78,16 @@ func (r *router) exchange(ctx context.Context, message *forward.Request, stream 
 			if stream == nil {
 				rows = append(rows, batch.Rows...)
 				return nil
+			} else if unkept != nil {
+				return nil
 			}
-			return stream(&Result{Wire: *batch})
+			err := stream(&Result{Wire: *batch})
+			if !sqlerr.OutOfResources.Is(err) && !sqlerr.OutOfMemory.Is(err) {
+				return err
+			}
+			unkept = err // which fails only the statement, and the link has the whole transaction
+			s.process.Interrupt(err)
+			return nil
 		},
 		ReadFile: func(name string) (io.ReadCloser, error) {
 			involved = true
@@ -87,6 +97,9 @@ func (r *router) exchange(ctx context.Context, message *forward.Request, stream 
 	})
 	if err != nil {
 		return reply, involved, err
+	}
+	if unkept != nil && (reply.Err == nil || !sqlerr.EndsTransaction(reply.Err)) {
+		reply.Err = sqlerr.Translate(unkept)
 	}
 	if rows != nil {
 		reply.Result.Rows = append(rows, reply.Result.Rows...)

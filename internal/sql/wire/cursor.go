@@ -1,7 +1,10 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
+	"io"
+	"slices"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -12,8 +15,12 @@ import (
 
 // A statement that asks for a cursor runs to its end at once, as in MySQL, and its rows are kept for COM_STMT_FETCH.
 
-// cursorBlockBytes is how much of a cursor's rows is written to disk, and read back, at a time.
-const cursorBlockBytes = 16 << 10
+const (
+	// cursorBlockBytes is how much of a cursor's rows is written to disk, and read back, at a time.
+	cursorBlockBytes = 16 << 10
+	// A block ends with a row, unless it would pass maxCursorBlockBytes. So a fetch needs little memory, however large its rows and slow its client.
+	maxCursorBlockBytes = 64 << 10
+)
 
 var errNoCursor = sqlerr.Code{Number: 1421, State: "HY000"}
 
@@ -70,10 +77,16 @@ func (c *client) spillCursor(cur *cursor) (err error) {
 			return err
 		}
 	}
-	block, err := c.cursors.file.Append(cur.last)
-	cur.spilled, cur.last = append(cur.spilled, block), nil
-	c.cursors.liveBytes += block.Bytes
-	return err
+	for piece := range slices.Chunk(cur.last, maxCursorBlockBytes) {
+		block, err := c.cursors.file.Append(piece)
+		if err != nil {
+			return err
+		}
+		cur.spilled = append(cur.spilled, block)
+		c.cursors.liveBytes += block.Bytes
+	}
+	cur.last = nil
+	return nil
 }
 
 // closeCursor does nothing if the statement has none.
@@ -161,24 +174,41 @@ func (c *client) fetch(arguments []byte) error {
 
 // sendFromCursor reports the end only when it is asked for a row beyond that, as MySQL does.
 func (c *client) sendFromCursor(cur *cursor, rows uint32) (ended bool, err error) {
-	for rows > 0 {
-		block := cur.last
-		if len(cur.spilled) > 0 {
-			if block, err = c.cursors.file.Read(cur.spilled[0], nil); err != nil {
-				return false, err
-			}
-		} else if cur.offset == len(block) {
+	r := &cursorReader{all: &c.cursors, cursor: cur}
+	length := make([]byte, 4)
+	for ; rows > 0 && err == nil; rows-- {
+		if _, err = io.ReadFull(r, length); err == io.EOF {
 			return true, nil
-		}
-		for ; rows > 0 && cur.offset < len(block); rows-- {
-			size := int(binary.LittleEndian.Uint32(block[cur.offset:]))
-			c.send(block[cur.offset+4:][:size]...)
-			cur.offset += 4 + size
-		}
-		if len(cur.spilled) > 0 && cur.offset == len(block) {
-			c.cursors.discard(cur.spilled[0])
-			cur.spilled, cur.offset = cur.spilled[1:], 0
+		} else if err == nil {
+			err = c.sendFrom(r, int(binary.LittleEndian.Uint32(length)))
 		}
 	}
-	return false, nil
+	return false, err
+}
+
+// cursorReader has one block in memory, and lasts for one fetch.
+type cursorReader struct {
+	*cursor
+	all   *cursors
+	block []byte // the first that is spilled, or nil if that has not been read
+}
+
+func (r *cursorReader) Read(p []byte) (n int, err error) {
+	if len(r.spilled) == 0 {
+		n, err = bytes.NewReader(r.last[r.offset:]).Read(p)
+		r.offset += n
+		return n, err
+	}
+	if r.block == nil {
+		if r.block, err = r.all.file.Read(r.spilled[0], nil); err != nil {
+			return 0, err
+		}
+	}
+	n = copy(p, r.block[r.offset:])
+	r.offset += n
+	if r.offset == len(r.block) {
+		r.all.discard(r.spilled[0])
+		r.spilled, r.offset, r.block = r.spilled[1:], 0, nil
+	}
+	return n, nil
 }

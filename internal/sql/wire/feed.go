@@ -30,7 +30,7 @@ func (f follower) Send(e binlog.Event) {
 	out := append(f.beginPacket(), mysql.OKPacket)
 	for room := mysql.MaxPacketSize - 1; len(e) >= room; room = mysql.MaxPacketSize {
 		out, e = append(out, e[:room]...), e[room:]
-		f.putHeader(out[len(f.out):])
+		f.putHeader(out[len(f.out):], mysql.MaxPacketSize)
 		f.out = out
 		f.flush()
 		out = f.beginPacket()

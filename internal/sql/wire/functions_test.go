@@ -22,14 +22,7 @@ func TestAQueryThatTurnsOutToWriteRunsOnceBehindHeldReplies(t *testing.T) {
 func TestAWriteOpensNoCursor(t *testing.T) {
 	r, root := withTable(t, wire.Config{})
 	root.must(bumpFunction)
-	folders, _ := filepath.Glob(filepath.Dir(t.TempDir()) + "/*")
-	for _, folder := range folders { // so that nothing can spill
-		if err := os.RemoveAll(folder); err != nil {
-			t.Fatal(err)
-		} else if err := os.WriteFile(folder, nil, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
+	breakSpilling(t)
 	c := r.dialRaw()
 	c.expectReply(1041, comExecute+c.prepare("select repeat('x', 20000)")+withCursor)
 	for _, write := range []string{"select repeat('x', 20000 * bump())", "delete from t where id = 2 returning repeat('x', 20000)"} {
@@ -39,4 +32,15 @@ func TestAWriteOpensNoCursor(t *testing.T) {
 		}
 	}
 	root.expect("(11)", "select v from t")
+}
+
+func breakSpilling(t *testing.T) {
+	folders, _ := filepath.Glob(filepath.Dir(t.TempDir()) + "/*")
+	for _, folder := range folders {
+		if err := os.RemoveAll(folder); err != nil {
+			t.Fatal(err)
+		} else if err := os.WriteFile(folder, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

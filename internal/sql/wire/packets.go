@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -192,23 +193,44 @@ func (p *packets) endPacket(out []byte) {
 	start := len(p.out)
 	for ; len(out)-start-headerBytes >= mysql.MaxPacketSize; start = 0 {
 		end := start + headerBytes + mysql.MaxPacketSize
-		p.putHeader(out[start:end])
+		p.putHeader(out[start:], mysql.MaxPacketSize)
 		p.write(out[:end])
 		out = out[end-headerBytes:] // the next header overwrites what has been sent
 	}
-	p.putHeader(out[start:])
+	p.putHeader(out[start:], len(out)-start-headerBytes)
 	p.out = out
 	if len(out) >= outputBytes && !p.held.active {
 		p.flush()
 	}
 }
 
-func (p *packets) putHeader(packet []byte) {
-	binary.LittleEndian.PutUint32(packet, uint32(len(packet)-headerBytes)|uint32(p.sequence)<<24)
+func (p *packets) putHeader(packet []byte, bodyBytes int) {
+	binary.LittleEndian.PutUint32(packet, uint32(bodyBytes)|uint32(p.sequence)<<24)
 	p.sequence++
 }
 
 func (p *packets) send(body ...byte) { p.endPacket(append(p.beginPacket(), body...)) }
+
+// sendFrom sends a message piece by piece. If its body fails, so does the connection, as the client would take an error for more of the body.
+func (p *packets) sendFrom(body io.Reader, size int) error {
+	for more := true; more; {
+		left := min(size, mysql.MaxPacketSize)
+		size, more = size-left, left == mysql.MaxPacketSize
+		p.out = p.beginPacket()
+		p.putHeader(p.out[len(p.out)-headerBytes:], left)
+		for left > 0 && !p.writeFailed {
+			start, piece := len(p.out), min(left, outputBytes/8)
+			p.out, left = slices.Grow(p.out, piece)[:start+piece], left-piece
+			if _, err := io.ReadFull(body, p.out[start:]); err != nil {
+				p.failed, p.writeFailed = err, true
+			} else if len(p.out) >= outputBytes {
+				p.write(p.out)
+				p.out = p.out[:0]
+			}
+		}
+	}
+	return p.writeError()
+}
 
 func (p *packets) sendErrorPacket(e *mysql.SQLError) {
 	out := binary.LittleEndian.AppendUint16(append(p.beginPacket(), mysql.ErrPacket), uint16(e.Num))
