@@ -84,14 +84,15 @@ func TuneRuntime(memoryBytes int64) {
 }
 
 // watchMemory calls shed whenever a collection leaves the process nearly at its
-// limit. The shares should prevent that, but they rest on estimates.
-func watchMemory(ctx context.Context, shed func()) {
+// limit. The shares should prevent that, but they rest on estimates. Well before then it
+// calls thin, with how far the process is above three quarters of --memory.
+func watchMemory(ctx context.Context, thin func(excessBytes int64), shed func()) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
 	}
 	ticker := time.NewTicker(50 * time.Millisecond)
 	defer ticker.Stop()
-	for settled := uint64(0); ; {
+	for thinned, settled := uint64(0), uint64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -99,6 +100,10 @@ func watchMemory(ctx context.Context, shed func()) {
 		}
 		metrics.Read(samples)
 		live, limit, cycle := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
+		if tight := limit / 6 * 5; live > tight && cycle >= thinned {
+			thin(int64(live - tight))
+			thinned = cycle + 2
+		}
 		if live > limit/20*19 && cycle >= settled {
 			shed()
 			settled = cycle + 2 // the one under way may still count what has been shed

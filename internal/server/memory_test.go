@@ -17,7 +17,7 @@ func TestWatchdogShedsOnlyNearTheLimit(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		var sheds atomic.Int64
-		go watchMemory(ctx, func() { sheds.Add(1) })
+		go watchMemory(ctx, func(int64) {}, func() { sheds.Add(1) })
 		shedsAt := func(limit int64) int64 {
 			debug.SetMemoryLimit(limit)
 			runtime.GC()

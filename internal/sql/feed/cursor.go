@@ -39,6 +39,7 @@ type cursor struct {
 // newCursor calls evict if the node needs the cursor's memory, which the caller must close. It returns a cursor even with an error, to explain that.
 func (s *Service) newCursor(ctx context.Context, d *storage.Database, evict func(again bool)) (*cursor, error) {
 	c := &cursor{Database: d, db: d.Manager().DB(), memory: s.Memory.NewAccount(evict)}
+	c.memory.WorkFor(readersOf(d.Name()))
 	c.oldest, c.aheadBytes = s.oldest(c.db), min(blobBytesAhead, s.Memory.Bytes()/8)
 	_, err := d.Manager().Run(ctx, txn.Options{ReadOnly: true, StoreTimeout: system.StoreTimeout(ctx)}, func(tx *txn.Txn) (err error) {
 		c.feed, err = d.Feed(ctx, tx)
@@ -49,6 +50,11 @@ func (s *Service) newCursor(ctx context.Context, d *storage.Database, evict func
 		err = c.db.WaitVisible(ctx, c.last)
 	}
 	return c, err
+}
+
+// readersOf stands for all the readers of a database's feed, since its owner does not know their accounts.
+func readersOf(database string) workmem.Tenant {
+	return workmem.Tenant{User: "the feed of " + database}
 }
 
 // oldest returns the time at which a database's retention begins.

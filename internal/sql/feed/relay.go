@@ -115,6 +115,7 @@ func (s *Service) subscribeAt(ctx context.Context, owner rpc.ID, sub subscriptio
 	defer evict(nil)
 	defer context.AfterFunc(ctx, conn.Close)()
 	memory := s.Memory.NewAccount(evicting(evict, to))
+	memory.WorkFor(readersOf(sub.Database.Name))
 	defer memory.Close()
 	admit := func(bytes int) error {
 		err := memory.Pass(ctx, int64(bytes))

@@ -23,6 +23,12 @@ type memoryAccount struct {
 	preparedBytes int64 // of statements that were prepared through the protocol
 }
 
+func (m *memoryAccount) workFor(client sql.Client, database string) {
+	tenant := workmem.Tenant{User: client.User, Database: database}
+	m.WorkFor(tenant)
+	m.reply.WorkFor(tenant)
+}
+
 func (m *memoryAccount) keepTransaction(bytes int64) {
 	m.Keep(bytes - m.txnBytes)
 	m.txnBytes = bytes

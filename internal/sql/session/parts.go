@@ -79,6 +79,7 @@ func (e *Engine) addCore(s *Session, client sql.Client, busy *busyParts) {
 	s.modes = place(&busy.modes, *readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) }))
 	evict := func(again bool) { s.process.Evict(e.log, again) }
 	s.memory = place(&busy.memory, memoryAccount{Account: place(&busy.work, *e.workMemory.NewAccount(evict)), reply: place(&busy.reply, *e.replyMemory.NewAccount(evict))})
+	s.memory.workFor(client, "")
 	s.template = place(&busy.template, *sql.NewContext(s.process.Context(),
 		sql.WithSession(s),
 		sql.WithMemoryManager(e.memory),

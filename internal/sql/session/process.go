@@ -50,10 +50,13 @@ func (e *Engine) Running(request activity.Request) []activity.RunningStatement {
 	return e.processes.Running(request)
 }
 
+// Thin is for a node whose memory is getting tight. It ends sessions only if, little by little, they have as much again as all working memory.
+func (e *Engine) Thin(excessBytes int64) { e.workMemory.Thin(excessBytes, e.workMemory.Bytes()) }
+
 // Shed is the last resort when the node is running out of memory. It evicts the largest session by the
-// estimates. If they blame nobody, it fails the statement that has run longest without sending a row.
+// estimates, or some of a crowd. If they blame nobody, it fails the statement that has run longest without sending a row.
 func (e *Engine) Shed() {
-	if e.workMemory.Shed() || e.replyMemory.Shed() {
+	if work := e.workMemory; work.Shed() || e.replyMemory.Shed() || work.Thin(work.Bytes()/8, work.Bytes()/2) {
 		return
 	}
 	if suspect := e.processes.LongestSilent(time.Second / 2); suspect != nil {

@@ -363,7 +363,9 @@ func (s *Session) noteError(err error) {
 
 // admit counts the session against a database's limits.
 func (s *Session) admit(database string) error {
-	if err := s.admission.Move(system.Fold(database)); err != nil {
+	folded := system.Fold(database)
+	s.memory.workFor(s.process.Client, folded)
+	if err := s.admission.Move(folded); err != nil {
 		return sqlerr.DatabaseBusy.New("Database '%s' has %v; close some, or try again later", database, err)
 	}
 	return nil

@@ -226,3 +226,22 @@ func TestGTIDSetsAreLimited(t *testing.T) {
 	c.expect("("+source+":1-2)", "select gtid_subtract('"+source+":1-3', '"+source+":3')")
 	c.expect("error 1210", "select gtid_subtract(concat('"+source+"', repeat(':1', 1e4)), '')")
 }
+
+func TestAShortageThatIdleSessionsCausedSparesANeighboursStatement(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	root := r.dial("root@/d").must("create user neighbour", "do get_lock('gate', 0)", "grant all on d.* to neighbour")
+	for range 400 {
+		r.dialRaw().mustRun("set @a = repeat('a', 400000)")
+	}
+	neighbour, answer := r.dial("neighbour@/d"), make(chan string, 1)
+	go func() { answer <- neighbour.run("select get_lock('gate', 600)") }()
+	eventually(t, "its statement is a long one", func() bool {
+		return root.run("select count(*) from information_schema.processlist where info like 'select get_lock%' and time > 0") == "(1)"
+	})
+	r.engine.Shed()
+	root.must("do release_lock('gate')")
+	if got := <-answer; got != "(1)" {
+		t.Fatalf("the neighbour got %s", got)
+	}
+	eventually(t, "some of the crowd have gone", func() bool { return r.server.Connections() < 400 })
+}

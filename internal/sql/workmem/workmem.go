@@ -2,22 +2,21 @@
 // what their statements sort, hash, compute and return, and for what they keep
 // between statements, such as writes and variables.
 //
-// A session that finds no room waits. If none comes, the session that has the
+// A session that finds no room waits. If none comes, the largest session of the tenant that has the
 // most is made to give it up, so one tenant's runaway query fails, and not the
 // next small one that happens to ask.
 //
 // This is admission control by estimates, since Go cannot say which goroutine owns which memory.
-// A session uses its first 512 KiB without asking, so most statements touch nothing that is shared.
+// A session uses its first 512 KiB without asking, so most statements touch nothing that is shared. crowd.go bounds the total of that.
 package workmem
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -27,7 +26,7 @@ const (
 	stepBytes = 256 << 10
 
 	// A session that has nothing yet can queue for long, as others finish. Those
-	// that have some may all be waiting for each other.
+	// that have some may all be waiting for each other, and a modest tenant should not wait for a greedy one.
 	queueTimeout  = 15 * time.Second
 	holderTimeout = 2 * time.Second
 	// evictEvery keeps a crowd of waiters from evicting one session each.
@@ -37,6 +36,8 @@ const (
 	// leastTurnover is the part of the budget, 1/8, that must be given back in each queueTimeout of a wait.
 	// Otherwise a trickle of small releases would protect those who keep all the rest.
 	leastTurnover = 8
+	// smallPart is the part of the budget, 1/16, below which nobody explains a shortage.
+	smallPart = 16
 )
 
 // ErrExhausted means that a session needs more memory than it can have.
@@ -45,10 +46,14 @@ var ErrExhausted = errors.New("this session is the largest user of the node's wo
 // Pool is a node's budget.
 type Pool struct {
 	bytes int64
-	room  *semaphore.Weighted
 
 	mu           sync.Mutex
-	accounts     map[*Account]time.Time // when each was evicted, if it was
+	used         int64
+	charged      totals
+	queues       map[Tenant][]*waiter
+	arrivals     uint64
+	members      map[*Account]bool      // all that have a tenant, and whether Thin has chosen them
+	accounts     map[*Account]time.Time // all that are charged, and when each was evicted, if it was
 	lastEvicted  time.Time
 	lastReleased time.Time // by a session that was not made to
 	released     int64     // in all, by such sessions
@@ -56,24 +61,21 @@ type Pool struct {
 
 // NewPool returns a budget of so many bytes.
 func NewPool(bytes int64) *Pool {
-	return &Pool{bytes: bytes, room: semaphore.NewWeighted(bytes), accounts: map[*Account]time.Time{}}
+	return &Pool{bytes: bytes, charged: newTotals(), queues: map[Tenant][]*waiter{}, members: map[*Account]bool{}, accounts: map[*Account]time.Time{}}
 }
 
 // Bytes returns the size of the budget.
 func (p *Pool) Bytes() int64 { return p.bytes }
 
 // Used returns how much of the budget is taken.
-func (p *Pool) Used() (bytes int64) {
+func (p *Pool) Used() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for a := range p.accounts {
-		bytes += a.charged.Load()
-	}
-	return bytes
+	return p.used
 }
 
 // Shed evicts the largest session, if that has a fair part of the budget.
-func (p *Pool) Shed() bool { return p.evictLargest(p.bytes/16, nil) != nil }
+func (p *Pool) Shed() bool { return p.evictLargest(p.bytes/smallPart, nil) != nil }
 
 // progress is the last point at which a waiter saw that the pool was moving.
 type progress struct {
@@ -97,13 +99,13 @@ func (p *Pool) stuck(seen *progress) bool {
 	return time.Since(p.lastReleased) >= holderTimeout || time.Since(seen.at) >= queueTimeout
 }
 
-// evictLargest returns the largest account that has at least so many bytes, and
+// evictLargest returns the largest tenant's largest account that has at least so many bytes, and
 // evicts it unless it is spared, in which case it is to give up by itself.
 func (p *Pool) evictLargest(least int64, spared *Account) (largest *Account) {
 	p.mu.Lock()
 	for a := range p.accounts {
-		if bytes := a.charged.Load(); bytes >= least {
-			largest, least = a, bytes
+		if a.Charged() >= least && (largest == nil || cmp.Or(p.charged.compare(a.tenant, largest.tenant), cmp.Compare(a.Charged(), largest.Charged())) > 0) {
+			largest = a
 		}
 	}
 	evicted := p.accounts[largest]
@@ -131,8 +133,9 @@ func (p *Pool) forgetEviction(a *Account) {
 
 // Account is one session's use of a Pool. It is for one goroutine.
 type Account struct {
-	pool  *Pool
-	evict func(again bool)
+	pool   *Pool
+	evict  func(again bool)
+	tenant Tenant // changed under Pool.mu
 
 	kept    int64 // beyond the statement
 	held    int64 // by the statement
@@ -145,6 +148,8 @@ type Account struct {
 
 	// charged covers the most that the statement has needed. Others read it.
 	charged atomic.Int64
+	unasked atomic.Int64 // is the same for what it has of freeBytes
+	starved atomic.Bool  // the statement has had to evict for its memory, so the next wait would be as long
 }
 
 // NewAccount returns an empty account. evict is called, on any goroutine, to make
@@ -176,20 +181,11 @@ func (a *Account) Afford(ctx context.Context, bytes int64) error {
 // the budget, and leaves a quarter free for the statements that cannot.
 func (a *Account) TryHold(bytes int64) bool {
 	a.held += bytes
-	if a.need() <= a.pool.bytes/2 && a.coverIf(a.pool.tryAcquire) == nil {
+	if a.need() <= a.pool.bytes/2 && a.coverIf(func(bytes int64) error { return a.chargeIfFree(bytes, a.pool.bytes/4) }) == nil {
 		return true
 	}
 	a.held -= bytes
 	return false
-}
-
-func (p *Pool) tryAcquire(bytes int64) error {
-	spare := p.bytes / 4
-	if !p.room.TryAcquire(bytes + spare) {
-		return ErrExhausted
-	}
-	p.room.Release(spare)
-	return nil
 }
 
 // Release undoes a Hold. The pool sees it only at FinishStatement, or as NoteSent says.
@@ -224,28 +220,30 @@ func (a *Account) Keep(bytes int64) { a.kept += bytes }
 func (a *Account) FinishStatement() {
 	a.held, a.passing = 0, 0
 	a.sent, a.passingSince, a.afforded = false, 0, 0
+	a.unasked.Store(min(a.kept, freeBytes))
 	charged := a.charged.Load()
 	if charged == 0 {
 		return
 	}
+	a.starved.Store(false)
 	p, left := a.pool, min(charged, max(0, a.need()))
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	if left < charged && p.accounts[a].IsZero() {
 		p.lastReleased, p.released = time.Now(), p.released+charged-left
 	}
 	p.accounts[a] = (time.Time{})
-	if left == 0 {
-		delete(p.accounts, a)
-	}
-	p.mu.Unlock()
-	a.charged.Store(left)
-	p.room.Release(charged - left)
+	p.chargeLocked(a, left-charged)
+	p.serveLocked()
 }
 
 // Close gives back everything.
 func (a *Account) Close() {
 	a.kept = 0
 	a.FinishStatement()
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	delete(a.pool.members, a)
 }
 
 // need counts a passing value once even if it is also held, and never as so much
@@ -256,54 +254,40 @@ func (a *Account) need() int64 {
 
 // cover waits until all that is needed has been charged, and meanwhile keeps only what was in use before.
 func (a *Account) cover(ctx context.Context, inUse int64) error {
-	if spare := a.charged.Load() - inUse; spare > 0 && a.coverIf(a.pool.acquireIfFree) != nil {
+	if spare := a.charged.Load() - inUse; spare > 0 && a.coverIf(func(bytes int64) error { return a.chargeIfFree(bytes, 0) }) != nil {
 		a.giveBack(spare)
 	}
 	return a.coverIf(func(bytes int64) error { return a.acquire(ctx, bytes) })
 }
 
-func (p *Pool) acquireIfFree(bytes int64) error {
-	if !p.room.TryAcquire(bytes) {
-		return ErrExhausted
-	}
-	return nil
-}
-
 func (a *Account) giveBack(bytes int64) {
 	p := a.pool
-	if a.charged.Add(-bytes) == 0 {
-		p.mu.Lock()
-		delete(p.accounts, a)
-		p.mu.Unlock()
-	}
-	p.room.Release(bytes)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.chargeLocked(a, -bytes)
+	p.serveLocked()
 }
 
 func (a *Account) coverIf(acquire func(bytes int64) error) error {
 	p, need, charged := a.pool, a.need(), a.charged.Load()
+	if unasked := freeBytes + min(need, 0); unasked > a.unasked.Load()+connectionBytes { // in steps, as a store is dear
+		a.unasked.Store(unasked)
+	}
 	if need <= charged {
 		return nil
 	} else if need > p.bytes {
 		return ErrExhausted
 	}
-	more := min(need+stepBytes, p.bytes) - charged
-	if err := acquire(more); err != nil {
-		return err
-	}
-	a.charged.Add(more)
-	if charged == 0 {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.accounts[a] = time.Time{}
-	}
-	return nil
+	return acquire(min(need+stepBytes, p.bytes) - charged)
 }
 
 func (a *Account) acquire(ctx context.Context, bytes int64) error {
 	p, timeout := a.pool, holderTimeout
-	if p.room.TryAcquire(bytes) {
+	if a.chargeIfFree(bytes, 0) == nil {
 		return nil
-	} else if a.charged.Load() == 0 {
+	} else if modest := a.isModest(bytes); modest && a.starved.Load() {
+		timeout = evictEvery
+	} else if !modest && a.charged.Load() == 0 {
 		timeout = queueTimeout
 	}
 	// One wait keeps its place in the queue, while a timer makes room.
@@ -317,7 +301,11 @@ func (a *Account) acquire(ctx context.Context, bytes int64) error {
 				return
 			case <-time.After(timeout):
 			}
-			if p.stuck(&seen) && p.evictLargest(1, a) == a {
+			if !p.stuck(&seen) {
+				continue
+			}
+			a.starved.Store(true)
+			if p.evictLargest(1, a) == a {
 				giveUp(ErrExhausted)
 				if <-served { // the wait had just ended, so the statement goes on and has ignored no eviction
 					p.forgetEviction(a)
@@ -326,9 +314,9 @@ func (a *Account) acquire(ctx context.Context, bytes int64) error {
 			}
 		}
 	}()
-	err := p.room.Acquire(ctx, bytes)
-	served <- err == nil
-	if err != nil {
+	charged := a.chargeInTurn(ctx, bytes)
+	served <- charged
+	if !charged {
 		return context.Cause(ctx)
 	}
 	return nil

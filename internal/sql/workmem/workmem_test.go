@@ -3,6 +3,7 @@ package workmem_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -168,5 +169,63 @@ func TestASessionThatGotItsMemoryIsNotTakenForOneThatIgnoredItsEviction(t *testi
 				t.Error("its first eviction counted as its second, which disconnects it")
 			}
 		})
+	}
+}
+
+// keeper is an idle session of a user. It ends when it is evicted.
+func keeper(ctx context.Context, pool *workmem.Pool, tenant workmem.Tenant, bytes int64, evictions *atomic.Int32) {
+	var a *workmem.Account
+	a = pool.NewAccount(func(bool) {
+		evictions.Add(1)
+		a.Close()
+	})
+	a.WorkFor(tenant)
+	if a.Hold(ctx, bytes) == nil {
+		a.Keep(bytes)
+	}
+	a.FinishStatement()
+}
+
+func TestATenantOfManySmallSessionsPaysAndNotItsNeighbour(t *testing.T) {
+	for _, other := range []workmem.Tenant{{User: "v", Database: "a"}, {User: "u", Database: "b"}} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := workmem.NewPool(100 * mib)
+			for range 400 { // half of them wait
+				ctx, evict := context.WithCancel(t.Context())
+				go func() {
+					a := pool.NewAccount(func(bool) { evict() })
+					defer a.Close()
+					a.WorkFor(workmem.Tenant{User: "u", Database: "a"})
+					a.Hold(ctx, 3*mib/4)
+					<-ctx.Done()
+				}()
+			}
+			synctest.Wait()
+			neighbour, began := pool.NewAccount(mustNotBeEvicted(t)), time.Now()
+			neighbour.WorkFor(other)
+			for range 50 {
+				if err := neighbour.Hold(t.Context(), mib/10); err != nil || time.Since(began) > 5*time.Second {
+					t.Fatalf("%v got %v after %v", other, err, time.Since(began))
+				}
+			}
+		})
+	}
+}
+
+func TestWhatSessionsHaveWithoutAskingHasATotal(t *testing.T) {
+	pool := workmem.NewPool(100 * mib)
+	var ofCrowd, ofNeighbour atomic.Int32
+	keeper(t.Context(), pool, workmem.Tenant{User: "neighbour"}, 500<<10, &ofNeighbour)
+	for i := range 1000 {
+		keeper(t.Context(), pool, workmem.Tenant{User: "crowd", Database: fmt.Sprint(i)}, 224<<10, &ofCrowd) // a quarter of a MiB, with its connection
+	}
+	for _, step := range []struct {
+		excess, most int64
+		evicted      int32
+	}{{50 * mib, 300 * mib, 0}, {50 * mib, 100 * mib, 200}, {500 * mib, 100 * mib, 603}} {
+		pool.Thin(step.excess, step.most)
+		if ofCrowd.Load() != step.evicted || ofNeighbour.Load() > 0 {
+			t.Errorf("%+v: the crowd has lost %d sessions, and the neighbour %d", step, ofCrowd.Load(), ofNeighbour.Load())
+		}
 	}
 }
