@@ -10,7 +10,7 @@ import (
 )
 
 // No node starts again, and the client retries at once.
-func TestSlowAStatementThatCrashesTwoNodesIsRefusedByTheThird(t *testing.T) {
+func TestSlowAStatementThatCrashesANodeIsRefusedByTheNext(t *testing.T) {
 	c := newCluster(t)
 	c.flags = []string{"--crash-on", "fatal"}
 	c.start(names...)
@@ -23,13 +23,13 @@ func TestSlowAStatementThatCrashesTwoNodesIsRefusedByTheThird(t *testing.T) {
 		clients = append(clients, clustertest.Connect(t, c.members[name].mysql, ""))
 		execute(t, clients[len(clients)-1], "SELECT 1")
 	}
-	for i, name := range names[:2] {
-		if _, err := clients[i].Exec("SELECT 1 AS fatal"); err == nil || isSuspended(err) {
-			t.Fatalf("%s answered %v", name, err)
-		}
-		c.awaitOverflow(c.members[name])
+	if _, err := clients[0].Exec("SELECT 1 AS fatal"); err == nil || isSuspended(err) {
+		t.Fatalf("the first node answered %v", err)
 	}
-	if _, err := clients[2].Exec("SELECT 1 AS fatal"); !isSuspended(err) {
-		t.Errorf("the last node answered %v", err)
+	c.awaitOverflow(c.members[names[0]])
+	for _, client := range clients[1:] {
+		if _, err := client.Exec("SELECT 1 AS fatal"); !isSuspended(err) {
+			t.Errorf("another node answered %v", err)
+		}
 	}
 }

@@ -59,7 +59,6 @@ func TestAnAccountThatKeepsEndingNodesIsHeldOff(t *testing.T) {
 			c.start(m.Name)
 		}
 		endNode(first, "SELECT 'secret' AS fatal /* it's one try */")
-		endNode(second, "SELECT 'secret' AS fatal /* it's another */")
 		for _, m := range c.members {
 			c.await(m.Name+" knows of the statement", func() bool {
 				listed, _ := c.varve(m.Name, "suspensions")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +26,9 @@ func (p *Process) startSuspension() {
 			used, _ := memoryInUse()
 			return int64(used)
 		},
+	}
+	if p.cfg.CacheDir != "" {
+		cfg.Dir = filepath.Join(p.cfg.CacheDir, "suspensions")
 	}
 	p.suspensions = suspension.Start(cfg)
 	p.onClose(p.suspensions.Close)

@@ -12,4 +12,4 @@ A client that retried a fatal statement ended every node, unless two of them sta
   Either lost the evidence for good. The limit now only lets the node die. The reporter goes on for a minute, and says how long ago the crash was, so that a retry still counts as later. In a container it ends with its node.
   `TestAWitnessThatAnswersLateStillHearsOfACrash` stages this. The failed run's logs were lost, so this is a cause that fits, and not a proven one. That test also needs a node to restart within the first suspension, of 30 s.
 - **Rejected.** A longer limit would delay every failover from a crash whose witnesses are silent. A `recover` sees neither a stack overflow nor the runtime's other fatal errors.
-- **Tests.** `TestOnlyItsOwnCrashCountsAgainstAStatement`, `TestSlowAStatementThatCrashesTwoNodesIsRefusedByTheThird` and `TestASmallAllocationThatFailsCountsAgainstNobody`.
+- **Tests.** `TestOnlyItsOwnCrashCountsAgainstAStatement`, `TestSlowAStatementThatCrashesANodeIsRefusedByTheNext` and `TestASmallAllocationThatFailsCountsAgainstNobody`.

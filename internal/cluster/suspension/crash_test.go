@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) {
 func dieDuringAStatement(t *testing.T, how string) {
 	tracker := Start(Config{
 		Peers: rpctest.Listen(t), Members: func() []rpc.ID { return []rpc.ID{rpc.ID(os.Getenv("WITNESS"))} }, ShortOfMemory: func() bool { return false },
-		Reporter: []string{os.Args[0], "reporter"}, Secret: "secret", Logger: slog.New(slog.DiscardHandler),
+		Reporter: []string{os.Args[0], "reporter"}, Secret: "secret", Dir: os.Getenv("SAVE_IN"), Logger: slog.New(slog.DiscardHandler),
 	}).NewTracker("u@%", nil)
 	panicInSQL := func() { (*parse.Statement)(nil).Shape() }
 	tracker.Begin(fatalShape)
@@ -38,6 +39,8 @@ func dieDuringAStatement(t *testing.T, how string) {
 	switch how {
 	case "a panic in its own goroutine":
 		go panicInSQL()
+	case "a panic in shared state":
+		contain.Run(changeLocked)
 	case "a panic in a goroutine that runs no SQL":
 		go panic("of the engine")
 	case "a panic after its end":
@@ -50,6 +53,8 @@ func dieDuringAStatement(t *testing.T, how string) {
 	}
 	time.Sleep(time.Minute)
 }
+
+func changeLocked() error { panic("planted") }
 
 // dieBefore runs that process to its end, and returns its output.
 func dieBefore(witness *Monitor, how string) []byte {
@@ -66,7 +71,7 @@ func TestOnlyItsOwnCrashCountsAgainstAStatement(t *testing.T) {
 	}
 	for how, want := range map[string]bool{
 		"a panic in its own goroutine": true, "a panic in a goroutine that runs no SQL": false, "a panic after its end": false,
-		"kill -9": false, "kill -ABRT": false,
+		"a panic in shared state": true, "kill -9": false, "kill -ABRT": false,
 	} {
 		witness := new(members).join(t)
 		output := dieBefore(witness, how)
@@ -124,5 +129,31 @@ func TestASignalThatLandsOnAStatementCountsAgainstNobody(t *testing.T) {
 		if _, named := culpritOf(strings.NewReader(report)); named != want {
 			t.Errorf("%s: got %v", reason, named)
 		}
+	}
+}
+
+// As when a client has sent its statement to every node at once, no node that knew of the crash is left.
+func TestASuspensionAndItsReleaseOutlastEveryNode(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("SAVE_IN", dir)
+	dieBefore(new(members).join(t), "a panic in its own goroutine")
+	restart := func() *Monitor {
+		m := Start(Config{Peers: rpctest.Listen(t), Members: new(members).list, ShortOfMemory: func() bool { return false }, Dir: dir, Logger: slog.Default()})
+		t.Cleanup(m.Close)
+		eventually(t, "it knows of the death", func() bool { return !m.verdict.Load().waryUntil.IsZero() })
+		return m
+	}
+	next := restart()
+	if len(next.verdict.Load().strikes) != 1 {
+		t.Errorf("after a restart, the strikes are %v", next.verdict.Load().strikes)
+	}
+	next.Release("u")
+	eventually(t, "the release is saved", func() bool {
+		saved := load(dir, ledgerFile)
+		return len(saved) == 1 && len(saved[0].Released) == 1
+	})
+	next.Close()
+	if strikes := restart().verdict.Load().strikes; len(strikes) > 0 {
+		t.Errorf("after a release and a restart, the strikes are %v", strikes)
 	}
 }

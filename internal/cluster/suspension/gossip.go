@@ -108,36 +108,15 @@ func (m *Monitor) nextReport(sentEdition *uint64) (_ report, changed <-chan stru
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := report{Seq: m.seq, Ledger: m.newsLocked(sentEdition)}
-	newestFirst := m.blamedLocked()
-	slices.SortFunc(newestFirst, func(a, b sighting) int { return b.seen.Compare(a.seen) })
 	shapes := map[string][]string{} // by account
-	for _, s := range newestFirst {
-		listed := shapes[s.account]
-		if len(r.Suspects) < maxSuspects && len(listed) < maxSuspectsOfAccount && !slices.Contains(listed, s.shape) {
-			shapes[s.account] = append(listed, s.shape)
-			r.Suspects = append(r.Suspects, suspect{Account: s.account, Shape: s.shape, Age: time.Since(s.seen), ShortOfMemory: true})
+	for _, s := range m.blamedLocked() {
+		listed := shapes[s.Account]
+		if len(r.Suspects) < maxSuspects && len(listed) < maxSuspectsOfAccount && !slices.Contains(listed, s.Shape) {
+			shapes[s.Account] = append(listed, s.Shape)
+			r.Suspects = append(r.Suspects, s)
 		}
 	}
 	return r, m.changed.wait()
-}
-
-// blamedLocked returns the suspects that hold the memory which is short or, if none is known to, all that may.
-func (m *Monitor) blamedLocked() []sighting {
-	if m.shortSince.IsZero() {
-		return nil
-	}
-	var holders, possible []sighting
-	for t, s := range m.suspects {
-		if t.explainsShortage() {
-			holders = append(holders, s)
-		} else if !s.seen.After(m.shortSince) { // a shortage slows every statement, so those that began during it are its victims
-			possible = append(possible, s)
-		}
-	}
-	if holders != nil {
-		return holders
-	}
-	return possible
 }
 
 // nextAnswer leaves out this node's refutation of its own death. That goes only to a witness, with the

@@ -23,6 +23,10 @@ type suspect struct {
 	Age     time.Duration // at the time of its report
 	// ShortOfMemory says that the node is over its memory limit, and passed it while this statement ran.
 	ShortOfMemory bool `json:",omitempty"`
+	// BesideShortage says the same of a statement that is not the likeliest cause.
+	BesideShortage bool `json:",omitempty"`
+	// Swelled says that the node is within its limit, but larger than ever, and that this statement holds much of that.
+	Swelled bool `json:",omitempty"`
 	// Crashed says that the node's crash report names this statement.
 	Crashed bool `json:",omitempty"`
 }

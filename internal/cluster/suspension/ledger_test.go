@@ -41,9 +41,17 @@ func killed(r record) record {
 	return r
 }
 
+// swelled gives a death evidence that weighs as much as a crash, but is no proof.
+func swelled(r record) record {
+	for i := range r.Suspects {
+		r.Suspects[i].Crashed, r.Suspects[i].Swelled = false, true
+	}
+	return r
+}
+
 // outOfMemory blames a shortage on the first suspect.
 func outOfMemory(r record) record {
-	r.Suspects[0].ShortOfMemory = true
+	r.Suspects[0].ShortOfMemory, r.Suspects[0].Crashed = true, false
 	return r
 }
 
@@ -69,8 +77,9 @@ func TestWhatIsSuspended(t *testing.T) {
 		want    string // just after the last
 	}{
 		{"one death", []record{outOfMemory(death("a", 0, "u x"))}, ""},
-		{"one death, two statements", []record{death("a", 0, "u x", "u y")}, ""},
-		{"a retry ends a second node", []record{death("a", 0, "u x", "v y"), death("b", 5*s, "u x", "w y")}, "u x 30s"},
+		{"one crash", []record{death("a", 0, "u x")}, "u x 30s"},
+		{"one death, two statements", []record{swelled(death("a", 0, "u x", "u y"))}, ""},
+		{"a retry ends a second node", []record{swelled(death("a", 0, "u x", "v y")), swelled(death("b", 5*s, "u x", "w y"))}, "u x 30s"},
 		{"and later a third", []record{death("a", 0, "u x"), death("b", 5*s, "u x"), death("c", m, "u x")}, "u x 4m30s"},
 		{"both ran out of memory", []record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", 5*s, "u x"))}, "u x 40m30s"},
 		{"the window opens when the suspension ends",
@@ -78,20 +87,20 @@ func TestWhatIsSuspended(t *testing.T) {
 		{"two kills or power cuts", []record{killed(death("a", 0, "u x")), killed(death("b", 18*s, "u x"))}, ""},
 		{"three power cuts", []record{killed(death("a", 0, "u x")), killed(death("b", m, "u x")), killed(death("c", 2*m, "u x"))}, ""},
 		{"two kills", []record{killed(death("a", 0, "u x")), killed(death("b", 5*s, "u x"))}, ""},
-		{"a crash, then a kill", []record{death("a", 0, "u x"), killed(death("b", 5*s, "u x"))}, ""},
+		{"a crash, then a kill", []record{death("a", 0, "u x"), killed(death("b", 30*s, "u x"))}, ""},
 		{"four kills, different statements",
 			[]record{killed(death("a", 0, "u x")), killed(death("b", m, "u y")), killed(death("c", 2*m, "u z")), killed(death("d", 3*m, "u w"))}, ""},
-		{"two machines fail together", []record{death("a", 0, "u x"), death("b", s/2, "u x")}, ""},
-		{"two deaths, far apart", []record{death("a", 0, "u x"), death("b", 16*m, "u x")}, ""},
+		{"two machines fail together", []record{swelled(death("a", 0, "u x")), swelled(death("b", s/2, "u x"))}, ""},
+		{"two deaths, far apart", []record{death("a", 0, "u x"), swelled(death("b", 16*m, "u x"))}, ""},
 		{"two deaths, different statements", []record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", m, "u y"))}, ""},
-		{"three crashes, different statements", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z")}, ""},
-		{"four", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z"), death("d", 30*m, "u w")}, "u * 30s"},
+		{"three crashes, different statements", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z")}, "u z 30s"},
+		{"four", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z"), death("d", 30*m, "u w")}, "u * 30s, u w 30s"},
 		{"three shortages, different statements",
 			[]record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", 10*m, "u y")), outOfMemory(death("c", 20*m, "u z"))}, "u * 40m30s"},
 		{"a failure between two crashes", []record{death("a", 0, "u x"), death("b", m), death("c", 2*m, "u x")}, "u x 30s"},
 		{"a failure between two shortages", []record{outOfMemory(death("a", 0, "u x")), death("b", m), outOfMemory(death("c", 2*m, "u x"))}, "u x 40m30s"},
 		{"many deaths with no suspect", []record{death("a", 0), death("b", m), death("c", 2*m), death("d", 3*m)}, ""},
-		{"the first node was only paused", []record{death("a", 0, "u x"), death("b", m, "u x"), refuted}, ""},
+		{"the first node was only paused", []record{death("a", 0, "u x"), swelled(death("b", m, "u x")), refuted}, ""},
 	} {
 		l, end := ledgerOf(test.records...), test.records[len(test.records)-1].at.Sub(epoch)
 		if got := held(l, end+s); got != test.want {
@@ -120,7 +129,7 @@ func TestAnAttackerEndsFewNodesInADay(t *testing.T) {
 				continue
 			}
 			r := death(fmt.Sprint(deaths), at+2*time.Second, "u "+shape)
-			r.Suspects[0].ShortOfMemory = test.fillsMemory
+			r.Suspects[0].ShortOfMemory, r.Suspects[0].Crashed = test.fillsMemory, !test.fillsMemory
 			l.merge(r, r.at)
 			deaths++
 		}
@@ -137,7 +146,7 @@ func TestAReleaseForgetsOnlyTheDeathsSoFar(t *testing.T) {
 		t.Fatalf("released %q, and %q is held", released, held(l, 20*s))
 	}
 	for i, want := range []string{"v x 30s", "u x 30s, v x 30s"} {
-		l.merge(death(fmt.Sprint("c", i), time.Duration(2+i)*5*s, "u x"), epoch)
+		l.merge(swelled(death(fmt.Sprint("c", i), time.Duration(2+i)*5*s, "u x")), epoch)
 		if got := held(l, 20*s); got != want {
 			t.Errorf("after %d more deaths, %q is held", i+1, got)
 		}

@@ -40,6 +40,7 @@ type brief struct {
 	Node       rpc.ID
 	Secret     string
 	AlsoSecret string
+	Dir        string
 	Witnesses  []rpc.ID
 }
 
@@ -84,6 +85,8 @@ func (m *Monitor) runReporter(started func()) error {
 	}
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait() }()
+	told := brief{m.cfg.Peers.Self(), m.cfg.Secret, m.cfg.AlsoSecret, m.cfg.Dir, m.witnesses()}
+	json.NewEncoder(briefs).Encode(told) // first, as it reads no report until then; this fails only if it has ended
 	// The runtime follows changes to this variable. A go:debug directive does not accept the setting.
 	err = errors.Join(os.Setenv("GODEBUG", "tracebacklabels=1,"+os.Getenv("GODEBUG")), debug.SetCrashOutput(ours, debug.CrashOptions{}))
 	if err != nil {
@@ -91,10 +94,10 @@ func (m *Monitor) runReporter(started func()) error {
 		return errors.Join(err, <-ended)
 	}
 	resume := time.Tick(resumeEvery)
-	for told := []rpc.ID(nil); ; {
-		if witnesses := m.witnesses(); !slices.Equal(witnesses, told) {
-			told = witnesses
-			json.NewEncoder(briefs).Encode(brief{m.cfg.Peers.Self(), m.cfg.Secret, m.cfg.AlsoSecret, witnesses}) // this fails only if it has ended
+	for {
+		if witnesses := m.witnesses(); !slices.Equal(witnesses, told.Witnesses) {
+			told.Witnesses = witnesses
+			json.NewEncoder(briefs).Encode(told)
 		}
 		started()
 		select {
@@ -125,44 +128,42 @@ func narrowSocketPair() (from, to *os.File, _ error) {
 func Report() {
 	keepResuming()
 	ossignal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP) // which are meant for the node
-	var latest atomic.Pointer[brief]
-	var key *rpc.Key
-	briefed := make(chan struct{})
-	go func() {
-		done := sync.OnceFunc(func() { close(briefed) })
-		defer done()
-		for briefs := json.NewDecoder(os.Stdin); ; done() {
-			var b brief
-			if briefs.Decode(&b) != nil {
-				return
-			}
-			if latest.Swap(&b) == nil {
-				key, _ = rpc.NewKey(b.Secret, b.AlsoSecret) // as the node has
-				debug.FreeOSMemory()
-			}
-		}
-	}()
 	report := os.NewFile(reportFD, "crash report")
 	defer report.Close()
+	briefs, first := json.NewDecoder(os.Stdin), new(brief)
+	if briefs.Decode(first) != nil {
+		return
+	}
+	var latest atomic.Pointer[brief]
+	latest.Store(first)
+	go func() {
+		for b := new(brief); briefs.Decode(b) == nil; b = new(brief) {
+			latest.Store(b)
+		}
+	}()
+	// A key is slow to derive by design, and on a busy machine that takes seconds. They must not come out of reportLimit.
+	key, err := rpc.NewKey(first.Secret, first.AlsoSecret)
+	if err != nil {
+		return
+	}
+	debug.FreeOSMemory()
 	culprit, named := culpritOf(report)
 	if !named {
 		return
 	}
-	crashed := time.Now()
 	time.AfterFunc(reportLimit, func() { report.Close() })
-	<-briefed // at the latest when the node has ended
-	if key != nil {
-		b := latest.Load()
-		// This is the node's last word, so it outranks whatever its witnesses have heard.
-		b.tell(key, record{Node: b.Node, Seq: math.MaxUint64, Dead: true, Suspects: []suspect{culprit}, at: crashed})
-	}
+	// This is the node's last word, so it outranks whatever its witnesses have heard.
+	latest.Load().tell(key, record{Node: first.Node, Seq: math.MaxUint64, Dead: true, Suspects: []suspect{culprit}, at: time.Now()})
 }
 
-// tell returns when every witness has heard or is gone, or spreadLimit after the first has heard, which passes the news on.
+// tell saves a death, and returns when every witness has heard or is gone, or spreadLimit after the first has heard, which passes the news on.
 func (b *brief) tell(key *rpc.Key, death record) {
 	ctx, cancel := context.WithTimeout(context.Background(), tellLimit)
 	defer cancel()
 	var calls sync.WaitGroup
+	if b.Dir != "" {
+		calls.Go(func() { save(b.Dir, crashFile, []record{death}) })
+	}
 	for _, witness := range b.Witnesses {
 		calls.Go(func() {
 			err := tellWitness(ctx, key, witness, death)

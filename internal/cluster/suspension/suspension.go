@@ -3,11 +3,11 @@
 // A client whose statement has ended a node will try the same statement on the next. But a kill from outside
 // proves nothing about what was running, so a death counts against a statement only on one of two kinds of evidence.
 // A node that is running out of memory tells a few others, its witnesses, which statements are suspect
-// (tracker.go), and a witness that loses the node records its last report. A node that crashes writes a report
+// (tracker.go, blame.go), and a witness that loses the node records its last report. A node that crashes writes a report
 // that names the statement (crash.go), which a child process passes to the witnesses (reporter.go). Deaths spread by gossip (gossip.go).
 // Every node then applies the same rules (verdict.go) to the same ledger of deaths (ledger.go).
 //
-// Nothing here is needed for safety, and the ledger lasts only while any node does. The invariants are that a node
+// Nothing here is needed for safety, and the ledger lasts only while any node or its disk does (saved.go). The invariants are that a node
 // which is alive refutes its own death, so a pause or a partition leaves no mark, and that no statement waits for a witness.
 package suspension
 
@@ -28,6 +28,8 @@ const (
 	tick = 50 * time.Millisecond
 	// spreadLimit is how long a start or a release waits to exchange ledgers with every witness.
 	spreadLimit = time.Second
+	// diskLimit is how long a start or a stop waits for the disk.
+	diskLimit = 3 * time.Second
 )
 
 // Hold is a suspension of one shape of an account's statements, or of them all. It is also the error that they get.
@@ -46,7 +48,7 @@ func (h *Hold) Error() string {
 		return fmt.Sprintf("account %s is suspended until %s: nodes %s died one after another while running its statements, the last of which was: %s",
 			h.Account, until, nodes, h.Statement)
 	}
-	return fmt.Sprintf("a statement of account %s is suspended until %s: nodes %s died one after another while running: %s",
+	return fmt.Sprintf("a statement of account %s is suspended until %s: the nodes that died while running it are %s: %s",
 		h.Account, until, nodes, h.Statement)
 }
 
@@ -65,7 +67,7 @@ type Config struct {
 	Members func() []rpc.ID
 	// ShortOfMemory reports whether the process is over its memory limit, or on its way to overflow a stack.
 	ShortOfMemory func() bool
-	// MemoryInUse returns the bytes that the process has. It is called only for trackers that have had CountMemory.
+	// MemoryInUse returns the bytes that the process has. It may be nil.
 	MemoryInUse func() int64
 	// Reporter, if it is set, is the command line of a program that calls Report. Only one Monitor in a process may have one.
 	//
@@ -74,6 +76,8 @@ type Config struct {
 	// Turn it on in every node of a cluster, as varve serve does.
 	// Journal: journal/bugs/a-crash-counted-only-after-a-restart.md.
 	Reporter []string
+	// Dir, unless it is empty, is where deaths are kept for the next process on this machine.
+	Dir string
 	// Secret and AlsoSecret are the cluster's, with which the reporter reaches the witnesses.
 	Secret, AlsoSecret string
 	// CrashOn is for fault tests. If it is set, a statement that has it in its shape crashes the process, unless this is a release.
@@ -83,11 +87,12 @@ type Config struct {
 
 // Monitor is one node's part. A nil Monitor is that of a node in no cluster, and holds nobody off.
 type Monitor struct {
-	cfg      Config
-	trackers sync.Map // the set of *Tracker that have lately had a statement
-	usual    usualWork
-	labels   labelCache
-	verdict  atomic.Pointer[verdict] // stored under mu
+	cfg       Config
+	trackers  sync.Map // the set of *Tracker that have lately had a statement
+	usual     usualWork
+	labels    labelCache
+	verdict   atomic.Pointer[verdict] // stored under mu
+	usedBytes atomic.Int64            // by the process, at the last tick
 
 	running context.Context
 	stop    context.CancelFunc
@@ -97,6 +102,8 @@ type Monitor struct {
 	mu         sync.Mutex
 	suspects   map[*Tracker]sighting
 	shortSince time.Time // when the process passed its memory limit; zero while it is within it
+	peakBytes  int64
+	peaked     time.Time
 	ledger     ledger
 	edition    uint64            // counts changes to the ledger
 	seq        uint64            // counts changes to the ledger or to the suspects
@@ -110,6 +117,7 @@ func Start(cfg Config) *Monitor {
 	m := &Monitor{cfg: cfg, suspects: map[*Tracker]sighting{}, ledger: ledger{}, edition: 1, seq: 1, acked: map[rpc.ID]uint64{}}
 	m.running, m.stop = context.WithCancel(context.Background())
 	m.verdict.Store(&verdict{})
+	m.keepSaved()
 	m.keepReporter()
 	cfg.Peers.Handle(service, m.witness)
 	witnesses := m.witnesses()
@@ -192,22 +200,6 @@ func (m *Monitor) sampleLoop() {
 	}
 }
 
-// sampleMemory comes after the statements have been sampled, so that one which
-// filled the memory within its first tick is seen to have begun before the shortage.
-func (m *Monitor) sampleMemory() {
-	short := m.cfg.ShortOfMemory()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if wasShort := !m.shortSince.IsZero(); short == wasShort {
-		return
-	}
-	m.shortSince = time.Time{}
-	if short {
-		m.shortSince = time.Now()
-	}
-	m.advanceLocked()
-}
-
 func (m *Monitor) logChanges(before, after *verdict) {
 	if before == after {
 		return
@@ -222,7 +214,7 @@ func (m *Monitor) logChanges(before, after *verdict) {
 		if before.has(hold) {
 			continue
 		}
-		message := "suspended a statement, which keeps coinciding with the deaths of nodes"
+		message := "suspended a statement, which has crashed a node or keeps coinciding with the deaths of nodes"
 		if hold.WholeAccount {
 			message = "suspended an account, whose statements keep coinciding with the deaths of nodes"
 		}

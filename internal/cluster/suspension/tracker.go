@@ -28,22 +28,24 @@ type Tracker struct {
 	interrupt func(*Hold)
 	holding   func() int64 // see CountMemory
 
-	mu       sync.Mutex
-	depth    int             // a procedure's PREPARE begins inside its CALL, and is counted as part of that
-	waits    int             // how many waits are under way
-	shape    string          // of the statement that is running, or that last ran
-	labels   context.Context // name the account and that shape in a crash report
-	seen     time.Time       // when it was first sampled or suspected
-	ticks    int             // of work
-	untried  bool            // it is suspect for the second reason above
-	reported bool            // it is among the monitor's suspects
-	sampled  int             // for how many more idle ticks it is among the monitor's trackers
+	mu          sync.Mutex
+	depth       int             // a procedure's PREPARE begins inside its CALL, and is counted as part of that
+	waits       int             // how many waits are under way
+	shape       string          // of the statement that is running, or that last ran
+	labels      context.Context // name the account and that shape in a crash report
+	seen        time.Time       // when it was first sampled or suspected
+	bytesBefore int64           // that the process had when it began
+	ticks       int             // of work
+	untried     bool            // it is suspect for the second reason above
+	reported    bool            // it is among the monitor's suspects
+	sampled     int             // for how many more idle ticks it is among the monitor's trackers
 }
 
 // sighting is a suspect that is running on this node.
 type sighting struct {
 	account, shape string
 	seen           time.Time
+	bytesBefore    int64
 }
 
 // NewTracker returns a tracker for a session of USER@HOST, which must be closed. If the
@@ -62,10 +64,12 @@ func (t *Tracker) CountMemory(holding func() int64) {
 	}
 }
 
-// explainsShortage reports whether the session is known to hold a quarter of the process's memory. That is more than all
-// sessions together may have of --memory, so it cannot be chance. To be known to hold little clears nobody, as not all is counted.
-func (t *Tracker) explainsShortage() bool {
-	return t.holding != nil && t.holding() > t.monitor.cfg.MemoryInUse()/4
+// heldBytes returns what the session is known to hold. That it is little clears nobody, as not all is counted.
+func (t *Tracker) heldBytes() int64 {
+	if t.holding == nil {
+		return 0
+	}
+	return t.holding()
 }
 
 // Close ends the session.
@@ -100,6 +104,7 @@ func (t *Tracker) Begin(shape string) *Hold {
 	}
 	pprof.SetGoroutineLabels(t.labels)
 	t.shape, t.seen, t.ticks, t.untried = shape, time.Time{}, 0, false
+	t.bytesBefore = t.monitor.usedBytes.Load()
 	if !v.waryUntil.IsZero() && time.Now().Before(v.waryUntil) {
 		_, known := t.monitor.usual.lookUp(t.habitLocked())
 		t.untried = !known
@@ -210,7 +215,7 @@ func (t *Tracker) reportLocked(suspect bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if suspect {
-		m.suspects[t] = sighting{t.account, t.shape, t.seen}
+		m.suspects[t] = sighting{t.account, t.shape, t.seen, t.bytesBefore}
 	} else {
 		delete(m.suspects, t)
 	}

@@ -13,8 +13,10 @@ import (
 // statement only on evidence: see weight. A suspension starts narrow and short. It grows quickly, which
 // is what stops an account that goes on ending nodes.
 const (
-	weightCrash         = 2
-	weightShortOfMemory = 4
+	weightBesideShortage = 1
+	weightSwelled        = 2
+	weightCrash          = 2
+	weightShortOfMemory  = 4
 
 	// window is the longest time from one death, or from the end of the suspension that it
 	// caused, to a death that counts as the next in a row.
@@ -56,6 +58,7 @@ type timedStrike struct {
 	strike
 	began, died time.Time
 	weight      int
+	proven      bool // by a crash report
 }
 
 // run is a series of one account's strikes in a row.
@@ -79,7 +82,7 @@ func (l ledger) judge(now time.Time) *verdict {
 			if s.weight() == 0 || slices.Contains(r.Released, s.Account) {
 				continue
 			}
-			timed := timedStrike{strike{r.Node, s.Account, s.Shape}, r.at.Add(-s.Age), r.at, s.weight()}
+			timed := timedStrike{strike{r.Node, s.Account, s.Shape}, r.at.Add(-s.Age), r.at, s.weight(), s.Crashed}
 			v.strikes[timed.strike] = true
 			byAccount[s.Account] = append(byAccount[s.Account], timed)
 		}
@@ -99,6 +102,10 @@ func (s suspect) weight() int {
 		return weightShortOfMemory
 	case s.Crashed:
 		return weightCrash
+	case s.Swelled:
+		return weightSwelled
+	case s.BesideShortage:
+		return weightBesideShortage
 	}
 	return 0
 }
@@ -147,9 +154,9 @@ func (r rule) continues(earlier run, s timedStrike) bool {
 	return seen != r.wholeAccount
 }
 
-// holdAfter returns the length of the suspension that a run earns, which may be zero.
+// holdAfter returns the length of the suspension that a run earns, which may be zero. A shape that is proven fatal gets no second try.
 func (r rule) holdAfter(run run) time.Duration {
-	if len(run.strikes) < r.deaths || run.weight < r.weight {
+	if (len(run.strikes) < r.deaths || run.weight < r.weight) && (r.wholeAccount || !run.last().proven) {
 		return 0
 	}
 	length := firstHold

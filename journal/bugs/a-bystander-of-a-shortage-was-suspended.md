@@ -1,0 +1,9 @@
+# A bystander of a shortage was suspended with its cause
+
+A review found that when uncounted memory ended two nodes, every long statement that had run on both was suspended for 40 minutes.
+
+We had thought that timing could not tell them apart. It mostly can, given the process's size when each began: the likeliest cause is the last statement
+to have begun before three quarters of the growth. Only that one now takes the full weight. The others take a quarter of it, so that a wrong guess cannot shield the cause for ever.
+
+The cost: a statement that runs quietly and then fills the memory, on two nodes just after the same other one has begun, gets that one suspended and ends a third node.
+Test: `TestAShortageIsNotBlamedOnABystander`.
