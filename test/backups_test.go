@@ -492,3 +492,12 @@ func TestACallerThatWouldNotSayWhatIsLackingGetsNoAccounts(t *testing.T) {
 		t.Errorf("it gave %v", err)
 	}
 }
+
+func TestRecoveryFailsIfItLeavesOutAnAccountOrARoleOfRoots(t *testing.T) {
+	t.Parallel()
+	east, west, url := startSite(t), startSite(t), "file://"+t.TempDir()
+	east.commit("CREATE DATABASE shop", "CREATE USER root@'10.%', ops", "GRANT root TO ops")
+	east.varve(0, "", "backup", "--all", "--to", url)
+	west.varve(1, "`ops`@`%` is not whole.*`root`@`10.%` is not whole", "recover", "--all", "--from", url)
+	west.varve(1, "`root`@`10.%` is not whole", "recover", "--all", "--from", url)
+}

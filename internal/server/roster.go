@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/varvedb/varve/internal/base"
@@ -97,6 +98,9 @@ func (p *Process) recoverAccounts(ctx context.Context, args []string) ([][]strin
 	}
 	if err != nil {
 		return nil, err
+	}
+	for _, name := range slices.Compact(result.Incomplete) {
+		result.Lacks = append(result.Lacks, name+" is not whole, since a name that it needs is in use here: mend it by hand")
 	}
 	result.Accounts = nil
 	if len(state.Databases()) > 0 {

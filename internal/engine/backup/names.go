@@ -74,21 +74,31 @@ type holder struct {
 	entered base.Timestamp
 }
 
-// got returns when it last got a name, as nearly as is known.
-func (h holder) got(name string) base.Timestamp {
+// mayHave reports whether its last round does not say that a name had passed to another.
+func (h holder) mayHave(name string) bool { return h.Naming == nil || h.Naming[name].Until() == End }
+
+// got returns when it last got a name, as nearly as is known. The first holder in a cluster has
+// had the name from the beginning of time there, but may have come from another cluster.
+func (h holder) got(name string) (at base.Timestamp) {
 	if periods := h.Naming[name]; len(periods) > 0 {
-		return periods[len(periods)-1].From
+		at = periods[len(periods)-1].From
 	}
-	return h.entered
+	if h.Naming[name] == nil || h.mayHave(name) {
+		return max(at, h.entered)
+	}
+	return at
 }
 
-// had reports whether it is known to have had a name at a time. Without a Naming, a copy that
-// was entered later may have got the name before that time, or after.
-func (h holder) had(name string, at base.Timestamp) bool {
-	if h.Naming == nil {
-		return h.entered <= at
+// had reports whether one of some holders is known to have had a name at a time. Without a Naming, its rounds on both
+// sides must have that name, and no rival may be in sight: a copy may have got the name at any time before it was entered.
+func (s *Store) had(ctx context.Context, h holder, all []holder, name string, at base.Timestamp) (bool, error) {
+	if h.Naming != nil || h.id.String() == name {
+		return h.id.String() == name || h.Naming[name].Hold(at), nil
 	}
-	return h.Naming[name].Hold(at)
+	before, after, err := s.Around(ctx, h.Manifest, at)
+	return err == nil && before.Name == name && after.Name == name && h.entered <= at && !slices.ContainsFunc(all, func(rival holder) bool {
+		return rival != h && (rival.Naming == nil && rival.Periods.Hold(at) || h.entered < rival.entered && rival.entered <= at)
+	}), err
 }
 
 // databases returns those that have been entered or, if none has, the one that has the name as its ID.
@@ -154,13 +164,18 @@ func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look L
 	if len(holding) == 0 {
 		return Found{}, errOutside(at, found...)
 	}
-	holding = slices.DeleteFunc(holding, func(h holder) bool { return h.id.String() != name && !h.had(name, at) })
-	if len(holding) != 1 || holding[0].Naming == nil && slices.ContainsFunc(found, func(h holder) bool {
-		return h.Naming == nil && h != holding[0] && h.Periods.Hold(at)
-	}) {
+	var known []holder
+	for _, h := range holding {
+		if had, err := s.had(ctx, h, slices.Concat(found, unfinished), name, at); err != nil {
+			return Found{}, err
+		} else if had {
+			known = append(known, h)
+		}
+	}
+	if len(known) != 1 {
 		return Found{}, fmt.Errorf("%w: it has no one database that is known to have been called %q at %v, so give an ID instead: it holds %s", ErrRefused, name, at, describe(found))
 	}
-	return Found{Manifest: holding[0].Manifest}, nil
+	return Found{Manifest: known[0].Manifest}, nil
 }
 
 func lastHolder(name string, found, unfinished []holder) (Found, error) {
@@ -169,9 +184,12 @@ func lastHolder(name string, found, unfinished []holder) (Found, error) {
 		found = kept
 	}
 	last := found[len(found)-1]
-	// A later round of an earlier holder is its last one, unless it has got the name back, which takes a commit.
-	if last.Naming == nil && slices.ContainsFunc(found, func(h holder) bool {
-		return h.Naming == nil && h.Periods.Until() > last.Periods.Until() && h.Latest.Archived.Time > last.entered
+	// A later round of an earlier holder is its last one. But if it has a later commit, it may have got the name back, or kept it in another cluster.
+	if slices.ContainsFunc(found, func(h holder) bool {
+		if h == last || !h.mayHave(name) || h.Latest.Archived.Time <= last.got(name) {
+			return false
+		}
+		return h.Naming != nil || last.Naming == nil && h.Periods.Until() > last.Periods.Until()
 	}) {
 		return Found{}, fmt.Errorf("%w: it does not say which database was the last to be called %q, so give an ID instead: it holds %s", ErrRefused, name, describe(found))
 	}
@@ -198,6 +216,12 @@ func describe(found []holder) string {
 		held = append(held, fmt.Sprintf("%v of database %v", h.Periods, h.Latest.DB))
 	}
 	return strings.Join(held, "; ")
+}
+
+// HasRivalSince reports whether another database has been entered under an entry's name after a time.
+func (s *Store) HasRivalSince(ctx context.Context, d Entry, since base.Timestamp) (bool, error) {
+	found, unfinished, err := s.holdersOf(ctx, d.Name, Glance)
+	return slices.ContainsFunc(slices.Concat(found, unfinished), func(h holder) bool { return h.id != d.ID && h.entered > since }), err
 }
 
 // Began returns when a name was first backed up here, or with "" a whole cluster. That must have been done.

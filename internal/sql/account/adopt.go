@@ -26,6 +26,8 @@ type Adoption struct {
 	Made int `json:"made"`
 	// Omissions has a sentence for each account and grant that has been left out.
 	Omissions []string `json:"omissions"`
+	// Incomplete are the accounts that are missing, or that lack a role though no database is here to be kept from them.
+	Incomplete []string `json:"-"`
 }
 
 // Adopt adds another cluster's accounts. A name that is in use here stands for something else than it did there.
@@ -37,8 +39,11 @@ func Adopt(ctx context.Context, cache *system.Cache, exported [][]byte) (a Adopt
 		here := Read(state.Accounts)
 		for _, data := range exported {
 			r := decodePieces([]string{string(data)})
-			if len(here.records(r.user.User)) > 0 { // at any host, or it could take that one's logins
+			if namesakes := here.records(r.user.User); len(namesakes) > 0 { // at any host, or it could take that one's logins
 				a.omit(r, "was left out, since that user exists here")
+				if !slices.ContainsFunc(namesakes, func(other *record) bool { return other.user.Host == r.user.Host }) {
+					a.Incomplete = append(a.Incomplete, r.user.UserHostToString("`"))
+				}
 				continue
 			}
 			a.confine(r, state, here)
@@ -79,6 +84,9 @@ func (a *Adoption) confine(r *record, state *system.State, here *Reader) {
 		exists := len(here.records(edge.FromUser)) > 0
 		if exists {
 			a.omit(r, "lacks the role "+edge.FromUser+", since that exists here")
+		}
+		if exists && len(state.Databases()) == 0 {
+			a.Incomplete = append(a.Incomplete, r.user.UserHostToString("`"))
 		}
 		return exists
 	})

@@ -49,12 +49,16 @@ func withVaultAt(t *testing.T, at version.Cluster, test func(r *rig, vault *sims
 			}
 			return roster
 		}
-		names, err := r.node.Open(r.ctx, base.SystemDatabase)
-		r.must(err)
-		header := kv.Write{Key: []byte("h"), Value: kv.NewValue(fmt.Appendf(nil, `{"format": %d, "version": 1}`, at))}
-		r.must(second(names.DB().Commit(r.ctx, kv.Batch{Writes: []kv.Write{header}})))
+		r.beginAt(at)
 		test(r, vault)
 	})
+}
+
+func (r *rig) beginAt(at version.Cluster) {
+	names, err := r.node.Open(r.ctx, base.SystemDatabase)
+	r.must(err)
+	header := kv.Write{Key: []byte("h"), Value: kv.NewValue(fmt.Appendf(nil, `{"format": %d, "version": 1}`, at))}
+	r.must(second(names.DB().Commit(r.ctx, kv.Batch{Writes: []kv.Write{header}})))
 }
 
 func (r *rig) touch(name string) {

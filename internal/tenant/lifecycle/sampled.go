@@ -42,18 +42,45 @@ func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, later
 	}
 	c.Roster, c.Own = before.Roster, map[base.DatabaseID]system.Settings{}
 	between := fmt.Sprintf("at an unknown time between %v and %v", before.Written, after.Written)
-	if !slices.Equal(before.Settings, after.Settings) {
+	c.keepAgreedAccounts(after.Roster, s.AccountName, between)
+	if err = c.keepAgreedDatabases(ctx, store, after.Databases, r.At, between); err == nil && before == after && before.Written < r.At {
+		err = c.noticeRivals(ctx, store, before.Written)
+	}
+	return c, err
+}
+
+// keepAgreedAccounts also reports a change of the settings.
+func (c *Cluster) keepAgreedAccounts(after backup.Roster, nameOf func([]byte) string, between string) {
+	if !slices.Equal(c.Settings, after.Settings) {
 		c.Lacks = append(c.Lacks, "the cluster's settings changed "+between+"; these are the earlier ones")
 	}
 	var changed [][]byte
-	c.Accounts, changed = agreed(before.Accounts, after.Accounts, func(account []byte) string { return string(account) })
+	c.Accounts, changed = agreed(c.Accounts, after.Accounts, func(account []byte) string { return string(account) })
 	var lacks []string
 	for _, account := range changed {
-		lacks = append(lacks, fmt.Sprintf("%s was left out, since it changed %s: give --to one of those times, or make it anew", s.AccountName(account), between))
+		lacks = append(lacks, fmt.Sprintf("%s was left out, since it changed %s: give --to one of those times, or make it anew", nameOf(account), between))
 	}
 	c.Lacks = append(c.Lacks, slices.Compact(slices.Sorted(slices.Values(lacks)))...)
-	err = c.keepAgreedDatabases(ctx, store, after.Databases, r.At, between)
-	return c, err
+}
+
+// noticeRivals reports the names under which another database has been backed up since the last roster.
+func (c *Cluster) noticeRivals(ctx context.Context, store *backup.Store, since base.Timestamp) error {
+	passed := make([]bool, len(c.Databases))
+	var group errgroup.Group
+	group.SetLimit(parallelBackups)
+	for i, d := range c.Databases {
+		group.Go(func() (err error) {
+			passed[i], err = store.HasRivalSince(ctx, d, since)
+			return err
+		})
+	}
+	err := group.Wait()
+	for i, d := range c.Databases {
+		if passed[i] {
+			c.Lacks = append(c.Lacks, fmt.Sprintf("the names and accounts are those of %v; %s may have passed to another database since, so recover it alone", since, d.Name))
+		}
+	}
+	return err
 }
 
 // agreed returns what two lists both have, and what only one has.
@@ -92,6 +119,8 @@ func (c *Cluster) keepAgreedDatabases(ctx context.Context, store *backup.Store, 
 		switch {
 		case m.Latest == nil:
 			c.Lacks = append(c.Lacks, fmt.Sprintf("%s is lost, since no round of it had ended; varve recover %[1]s gives any earlier database of that name", d.Name))
+		case isAgreed && after[i].Name != d.Name:
+			c.Lacks = append(c.Lacks, fmt.Sprintf("database %v was left out, since it was called %s at one time, but a round calls it %s: if you want it, recover it by that ID", d.ID, d.Name, after[i].Name))
 		case isNew && at < m.Periods[0].From: // it had yet to be made
 		case isAgreed, isNew && !isContested && m.Latest.Horizon < m.Periods[0].From: // it had been created; a copy's history begins before it does
 			if err := c.addSampled(d, before[i], after[i]); err != nil {

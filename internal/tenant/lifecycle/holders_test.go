@@ -1,0 +1,82 @@
+package lifecycle_test
+
+import (
+	"testing"
+
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+)
+
+func TestAMovedTenantIsRecoveredAsItIsOnItsNewCluster(t *testing.T) {
+	withVault(t, func(east *rig, _ *simstore.Store) {
+		cfg := dbtest.NewEnv(east.t, simstore.NewMemory()).EnvConfig
+		cfg.OpenStore = east.Env.OpenStore
+		west := newRig(east.t, db.NewEnv(cfg), db.Options{}, east.Retention)
+		west.Grants = east.Grants
+		west.beginAt(version.Release040)
+		east.create("shop")
+		handovers["drop and create"](east)
+		east.say("shop", "east")
+		east.backUp("shop", false)
+		request := lifecycle.RecoveryRequest{Database: "shop", As: "shop", At: backup.End}
+		west.must(second(west.Recover(west.ctx, request)))
+		west.say("shop", "west")
+		later()
+		west.backUp("shop", false)
+		later()
+		east.backUp("shop", false)
+		west.recovered(request, "west")
+
+		east.say("shop", "still in use")
+		east.backUp("shop", false)
+		later()
+		west.backUp("shop", false)
+		request.As = "either"
+		west.refused(second(west.Recover(west.ctx, request)), backup.ErrRefused)
+	})
+}
+
+func TestTheLastRosterOfRelease030IsCheckedAgainstEachRound(t *testing.T) {
+	for lacks, change := range map[string]func(*rig){
+		"shop may have passed to another database": func(r *rig) {
+			handovers["replace"](r)
+			r.runBackup("", "shop", toTheEnd)
+		},
+		"called shop .* a round calls it private": func(r *rig) {
+			r.must(r.Rename(r.ctx, "shop", "", "private", false))
+			r.backUp("private", false)
+		},
+		"called shop .* a round calls it staging": func(r *rig) {
+			r.must(r.Rename(r.ctx, "staging", "", "shop", true))
+			r.runBackup("", "", func() bool { return false })
+		},
+	} {
+		withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+			r.create("shop")
+			r.create("staging")
+			r.runBackup("", "", toTheEnd)
+			at := later()
+			change(r)
+			r.cluster("", backup.End, lacks)
+			r.cluster("", at, ".")
+		})
+	}
+}
+
+func TestABackupOfRelease030GivesANameNoDatabaseThatHadLostIt(t *testing.T) {
+	for _, handover := range []string{"two renames", "drop and create"} {
+		withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+			first := r.create("shop").ID()
+			r.runBackup("", "", toTheEnd)
+			handovers[handover](r)
+			r.runBackup("", "", toTheEnd)
+			at := later()
+			r.backUp(first.String(), false)
+			r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: at})), backup.ErrRefused)
+		})
+	}
+}

@@ -1,0 +1,8 @@
+# A moved tenant was recovered from its old cluster
+
+- **Found by** an independent tester. It came with the history of names in backups, and 0.3.0 did not have it.
+- **How it showed.** A tenant was moved, and its new cluster backed it up to the same URL. `varve recover shop` gave the database from before the move, with status 0.
+- **Cause.** Holders were ordered by when they got the name. Each cluster says that its first holder has had the name since time 0, so the newer database came first if the old cluster had had an earlier holder.
+- **Fix.** A holder that still has the name counts from when the backup entered it, if that is later. If two clusters both went on committing, the recovery asks for an ID.
+- **Test.** `TestAMovedTenantIsRecoveredAsItIsOnItsNewCluster`.
+- **Cost.** None. The model of recoveries has one cluster, which is why it missed this.
