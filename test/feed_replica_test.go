@@ -18,6 +18,8 @@ func TestFeedTellsAReplicaAllThatItNeeds(t *testing.T) {
 			ALTER TABLE t MODIFY e JSON, MODIFY s BIT(32)`,
 		"floats": `CREATE TABLE t (d DOUBLE(8,2), f FLOAT(8,2), u DOUBLE); INSERT INTO t SELECT n * 97.131, n * 97.131, n / 7 FROM ` + numbers(3) + `;
 			ALTER TABLE t MODIFY d DOUBLE(10,2), MODIFY f FLOAT(12,4), MODIFY u DOUBLE UNSIGNED`,
+		"ignored": `CREATE TABLE t (engine INT) ENGINE = MyISAM; CREATE TABLE u (n INT); ALTER TABLE u ENGINE 'MEMORY', ADD engine INT; BEGIN; INSERT INTO u VALUES (1, 1);
+			INSERT INTO t VALUES (1); COMMIT; ALTER TABLE t ADD x INT /*!80401 DEFAULT 5 */; CREATE VIEW v AS SELECT 1 /*!80401 + 1 */ AS n`,
 		"members": "CREATE TABLE t (m ENUM('m', 'M') CHARSET binary); CREATE TABLE shown AS SELECT * FROM t; INSERT INTO shown VALUES ('M')",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -34,10 +36,14 @@ func TestFeedRefusesWhatAReplicaWouldComputeOtherwise(t *testing.T) {
 	_, source := startFeed(t)
 	execute(t, source, `CREATE TABLE t (id INT PRIMARY KEY, f FLOAT, j JSON, d DATE); INSERT INTO t VALUES (1, 2.555, '2.5', '2024-03-04');
 		CREATE TABLE child (id INT, at TIMESTAMP, day DATE AS (DATE(at)) STORED, FOREIGN KEY (id) REFERENCES t (id) ON UPDATE CASCADE);
-		INSERT INTO child (id, at) VALUES (1, '2020-01-01 23:00'); UPDATE t SET id = 2`)
+		INSERT INTO child (id, at) VALUES (1, '2020-01-01 23:00'); UPDATE t SET id = 2;
+		CREATE TABLE texts (c CHAR(5), body TEXT, at TIME) CHARSET latin1; CREATE TABLE listed (e ENUM('é')) CHARSET latin1`)
 	for _, statement := range []string{
 		"ALTER TABLE t MODIFY f FLOAT(9,2)", "ALTER TABLE t MODIFY f JSON", "ALTER TABLE t MODIFY f BIT(8)", "ALTER TABLE t MODIFY j INT", "ALTER TABLE t MODIFY d YEAR",
 		"SET time_zone = '+09:00'; UPDATE t SET id = 3",
+		"ALTER TABLE texts ADD note TEXT DEFAULT ''", "ALTER TABLE texts MODIFY c BINARY(5)", "ALTER TABLE texts MODIFY at YEAR",
+		"ALTER TABLE listed CONVERT TO CHARACTER SET utf8mb4", "ALTER TABLE texts CONVERT TO CHARACTER SET utf8mb4, MODIFY body TEXT",
+		"SET NAMES utf8; ALTER TABLE t ADD s CHAR(1) DEFAULT '😀'", "SET NAMES binary; ALTER TABLE texts ADD s CHAR(2) DEFAULT 'é'",
 	} {
 		if _, err := source.Exec(statement); err == nil || !strings.Contains(err.Error(), "a replica could not reproduce") {
 			t.Errorf("%s: got %v", statement, err)

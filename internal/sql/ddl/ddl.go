@@ -98,7 +98,7 @@ func refuse(format string, args ...any) { fail(sqlerr.Unsupported.New(format, ar
 func Run(ctx *sql.Context, host Host, st *parse.Statement) (result types.OkResult, err error) {
 	defer func() { err = spelling.Remember(ctx, err) }()
 	defer sqlerr.Catch(&err)
-	r := &runner{ctx: ctx, host: host, st: st, feedText: st.WithoutPartitions()}
+	r := &runner{ctx: ctx, host: host, st: st, feedText: st.ForReplica(parse.Edits{})}
 	result = r.run()
 	r.announce(r.feedText)
 	return result, nil

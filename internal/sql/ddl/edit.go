@@ -67,6 +67,7 @@ func (e *edit) apply(clauses []parse.Clause) {
 	e.nameIndexes(clauses)
 	e.checkColumns()
 	e.checkIndexes()
+	e.refuseOtherLiterals()
 }
 
 // engines are those that keep rows and give them back, as ours does. Others have tables that mean something else.

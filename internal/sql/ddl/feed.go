@@ -2,12 +2,18 @@ package ddl
 
 import (
 	"slices"
+	"strings"
+	"unicode/utf8"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 // announce puts the statement in its database's feed, once, as a text that has the same effect in MySQL.
@@ -37,7 +43,7 @@ func (r *runner) nameDefiner(definer catalog.Account) {
 		end := r.st.Header().Characteristics.End
 		edits[parse.Extent{Start: end, End: end}] = assuranceFor(parse.ObjectOf(spec), parse.CharacteristicsOf(spec.Characteristics))
 	}
-	r.feedText = edits.Apply(r.st.Text)
+	r.feedText = r.st.ForReplica(edits)
 }
 
 // assuranceFor returns the characteristic without which a MySQL replica that has a log of its own would stop at a
@@ -78,4 +84,36 @@ func isConditional(clause parse.Clause) bool {
 		return c.IfExists
 	}
 	return false
+}
+
+// refuseIf is for what MySQL takes to define another column. An import is held to its own source instead.
+func (e *edit) refuseIf(differs bool, what, instead string) {
+	if differs && !storage.IsImport(e.ctx) {
+		check(e.db.RefuseWithFeed(e.ctx, what, instead))
+	}
+}
+
+// refuseOtherConversion precedes CONVERT TO. MySQL keeps the bytes of members, and sizes a TEXT of the same statement by its old character set.
+func (e *edit) refuseOtherConversion(c *catalog.Column, to sql.CharacterSetID) {
+	members := strings.Join(c.Type.Members, "")
+	e.refuseIf(expr.EncodeIn(to, members) != expr.EncodeIn(charsetOf(c), members), "CONVERT TO for the members of "+c.Name, "first MODIFY that column")
+	e.refuseIf(e.declared[c.ID] != nil && types.IsTextBlob(must(c.Type.SQL())), "CONVERT TO beside a definition of "+c.Name, "use two statements")
+}
+
+// refuseOtherLiterals is for the defaults and members that MySQL drops, or decodes otherwise.
+func (e *edit) refuseOtherLiterals() {
+	connection := e.ctx.GetCollation().CharacterSet()
+	for i := range e.To.Columns {
+		c := &e.To.Columns[i]
+		clause := e.declared[c.ID]
+		if clause == nil {
+			continue
+		}
+		_, isLiteral := clause.Default.(*sqlparser.SQLVal)
+		t, texts := must(c.Type.SQL()), strings.Join(c.Type.Members, "")+c.Default
+		e.refuseIf(isLiteral && (types.IsTextBlob(t) || types.IsJSON(t)), "the default of "+c.Name, "put it in parentheses")
+		unconverted := connection == sql.CharacterSet_binary && c.Type.Collation != "" && expr.EncodeIn(charsetOf(c), texts) != texts
+		replaced := connection == sql.CharacterSet_utf8mb3 && strings.ContainsFunc(texts, func(r rune) bool { return utf8.RuneLen(r) == utf8.UTFMax })
+		e.refuseIf(unconverted || replaced, "the text in the definition of "+c.Name, "use SET NAMES utf8mb4")
+	}
 }

@@ -162,6 +162,7 @@ func (e *edit) convertColumns(to sql.CollationID) {
 		if c.Type.Collation == "" || c.Type.Collation == sql.Collation_binary.Name() || c.ForIndex {
 			continue
 		}
+		e.refuseOtherConversion(c, to.CharacterSet())
 		switch t := must(c.Type.SQL()).(type) {
 		case sql.StringType:
 			size := t.MaxCharacterLength()

@@ -198,19 +198,6 @@ func (g *grammar) skipPartitions() bool {
 	return true
 }
 
-// WithoutPartitions returns the statement's text without a table's PARTITION BY.
-func (s *Statement) WithoutPartitions() string {
-	edits := Edits{}
-	for g := (&grammar{tokens: s.Tokens}); g.at(1).Is("table") && g.next < len(g.tokens); g.next = max(g.next, g.closing(g.next)) + 1 {
-		first := g.next
-		g.skipPartitions()
-		for _, t := range g.tokens[first:g.next] { // one by one, since version comments may lie between them
-			edits[Extent{t.Start, t.End()}] = ""
-		}
-	}
-	return edits.Apply(s.Text)
-}
-
 func (g *grammar) createIndex(ix *IndexClause) Definition {
 	ix.IfNotExists, ix.Name = g.take("if not exists"), g.name()
 	g.indexOptions(ix)

@@ -99,6 +99,7 @@ type lexer struct {
 	versioned bool                 // it is inside a version comment
 	wrapped   bool                 // it has met one
 	onWrapper func(start, end int) // if not nil, is told of each end of a version comment
+	onSkipped func(start int)      // if not nil, is told of each version comment that is not SQL
 }
 
 func newLexer(text string, options sqlparser.ParserOptions) *lexer {
@@ -152,17 +153,29 @@ func (l *lexer) skipSpace() (closed bool) {
 		case l.versioned && strings.HasPrefix(rest, "*/"):
 			l.unwrap(len("*/"))
 		case strings.HasPrefix(rest, "/*"):
-			if n := versionPrefix(rest); n > 0 && !l.versioned {
-				l.unwrap(n)
-			} else if end := strings.Index(rest[2:], "*/"); end >= 0 {
-				l.at += end + len("/**/")
-			} else {
+			if !l.skipComment(rest) {
 				return false
 			}
 		default:
 			return true
 		}
 	}
+	return true
+}
+
+// skipComment passes only the opening of one whose inside is SQL.
+func (l *lexer) skipComment(rest string) (closed bool) {
+	if n := versionPrefix(rest); n > 0 && !l.versioned {
+		l.unwrap(n)
+		return true
+	}
+	end := strings.Index(rest[2:], "*/")
+	if end < 0 {
+		return false
+	} else if l.onSkipped != nil && rest[2] == '!' {
+		l.onSkipped(l.at)
+	}
+	l.at += end + len("/**/")
 	return true
 }
 

@@ -174,26 +174,34 @@ func (w *tableWriter) refuseKeptValues(r sql.Row) error {
 
 // refuseConversion fails if the feed is on, and MySQL converts some values between two types otherwise, or not at all.
 func (d *Database) refuseConversion(ctx *sql.Context, old, now *catalog.Column, from, to sql.Type) error {
-	isTime := func(t sql.Type) bool { return types.IsTime(t) || types.IsTimespan(t) }
-	alike := true
-	switch {
-	case types.IsJSON(to):
-		alike = types.IsTextOnly(from) || types.IsEnum(from) || types.IsSet(from)
-	case types.IsText(to):
-		alike = from.Type() != sqltypes.Float32 || old.Bounds() != ""
-	case types.IsJSON(from):
-		alike = false
-	case types.IsFloat(from): // MySQL does not round one that is only given places
-		alike = (from.Type() != to.Type() || !strings.Contains(now.Bounds(), ",")) && !types.IsBit(to) && !types.IsYear(to) && !isTime(to)
-	case types.IsYear(to):
-		alike = !isTime(from)
-	case isTime(to):
-		alike = !types.IsNumber(from) && !types.IsYear(from)
-	}
-	if alike || isImporter(ctx) {
+	if convertsAlike(old, now, from, to) && !keepsSpaces(from, to) || isImporter(ctx) {
 		return nil
 	}
 	return d.RefuseWithFeed(ctx, "the conversion of column "+now.Name, "add another column, and fill it with UPDATE")
+}
+
+func convertsAlike(old, now *catalog.Column, from, to sql.Type) bool {
+	isTime := func(t sql.Type) bool { return types.IsTime(t) || t.Type() == sqltypes.Time }
+	switch {
+	case types.IsJSON(to):
+		return types.IsTextOnly(from) || types.IsEnum(from) || types.IsSet(from)
+	case types.IsText(to):
+		return from.Type() != sqltypes.Float32 || old.Bounds() != ""
+	case types.IsJSON(from):
+		return false
+	case types.IsFloat(from): // MySQL does not round one that is only given places
+		return (from.Type() != to.Type() || !strings.Contains(now.Bounds(), ",")) && !types.IsBit(to) && !types.IsYear(to) && !isTime(to)
+	case types.IsYear(to), to.Type() == sqltypes.Float32:
+		return !isTime(from)
+	case isTime(to):
+		return !types.IsNumber(from) && !types.IsYear(from)
+	}
+	return true
+}
+
+// keepsSpaces reports whether MySQL makes a BINARY of a CHAR by copying its bytes, padding and all.
+func keepsSpaces(from, to sql.Type) bool {
+	return from.Type() == sqltypes.Char && to.Type() == sqltypes.Binary && from.(sql.StringType).MaxByteLength() == to.(sql.StringType).MaxByteLength()
 }
 
 // withVirtual adds a field for each virtual column, which a reader of the log could not compute.
