@@ -19,6 +19,10 @@ func TestMovingInCopiesAgainWhatItCannotFollow(t *testing.T) {
 			{"CREATE DATABASE past; CREATE TABLE past.t (id INT PRIMARY KEY); ALTER TABLE parts EXCHANGE PARTITION low WITH TABLE past.t", "parts"},
 			{"ALTER TABLE child ADD UNIQUE (p, n); ALTER TABLE child ADD INDEX kept (p); ALTER TABLE child DROP INDEX p; INSERT INTO child VALUES (1, 1)", "child"},
 			{"/*M! ALTER TABLE parent ADD CONSTRAINT IF NOT EXISTS c CHECK (id < 999) */; DELETE FROM parent WHERE id = 1", "parent, child"},
+			{"SET explicit_defaults_for_timestamp = OFF; CREATE TABLE stamped (at TIMESTAMP NOT NULL)", "stamped"},
+			{"SET sql_mode = ''; ALTER TABLE t ADD note TEXT DEFAULT '', ADD text CHAR(1) DEFAULT '', ADD at TIMESTAMP NULL; ALTER TABLE t ALTER text SET DEFAULT 'a'", ""},
+			{"/*M! ALTER TABLE t ADD at DATETIME(6) */; UPDATE t SET at = '2027-01-04 10:00:00.7'; ALTER TABLE t MODIFY at DATETIME", "t"},
+			{"/*M! ALTER TABLE t ADD url TEXT UNIQUE */; UPDATE t SET url = n; SET STATEMENT lock_wait_timeout = 5 FOR ALTER TABLE t ADD b BIGINT; DELETE FROM t LIMIT 1", ""},
 			{"/*M! ALTER TABLE child ADD u CHAR(36) DEFAULT UUID() */; DELETE FROM parent WHERE id = 1", "child"},
 		} {
 			if strings.HasPrefix(c.statements, "/*M!") && !old.mariaDB {
@@ -78,6 +82,23 @@ func TestMovingInSplitsACascadeThatNoCommitHolds(t *testing.T) {
 	m.start("--follow").until("it has begun a cascade", func() bool {
 		return m.status().Position.Left > 0 || len(rowsInOrder(t, m.target, "SELECT * FROM tally")) > 1
 	}).kill()
+	m.cutOver(0)
+	m.expectEqual()
+}
+
+// MySQL pads the bytes with spaces, and Varve with zeros.
+func TestMovingInCopiesAgainWhatDDLHasLeftDifferent(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMySQL(t), startLoneNode(t), "shop")
+	m.inSession("CREATE TABLE t (id INT PRIMARY KEY, s CHAR(5) CHARSET latin1); INSERT INTO t VALUES (1, 'a'); CREATE TABLE keyless AS SELECT s FROM t")
+	importer := m.start("--follow").untilItSays(readyForCutover)
+	for table, statements := range map[string]string{
+		"t":       "ALTER TABLE t MODIFY s BINARY(5)",
+		"keyless": "ALTER TABLE keyless MODIFY s BINARY(5); UPDATE keyless SET s = 'b'",
+	} {
+		m.inSession(statements)
+		importer.until("it has copied "+table, func() bool { return strings.Contains(importer.output(), ": "+table+" copied again") })
+	}
 	m.cutOver(0)
 	m.expectEqual()
 }

@@ -106,3 +106,22 @@ func TestMovingInNamesMariaDBsJSONFunctions(t *testing.T) {
 	m.start("--follow", "--accept-mysql-json").untilItSays(readyForCutover)
 	m.cutOver(0)
 }
+
+func TestMovingInSaysThatTheSourceWasWrittenAfterTheCutover(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
+	m.inSession("CREATE TABLE t (id INT PRIMARY KEY)")
+	m.copyThenStop()
+	m.cutOver(0)
+	m.inSession("CREATE DATABASE other; CREATE TABLE other.t AS SELECT 1; FLUSH BINARY LOGS")
+	m.cutOver(0, "since an earlier cutover\n")
+	m.inSession("INSERT INTO t VALUES (1)")
+	m.cutOver(1, "the source has changed since")
+}
+
+func TestMovingInNamesACompressedColumn(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
+	m.inSession("CREATE TABLE t (body TEXT COMPRESSED)")
+	m.start("--dry-run").expect(1, "table t: its column body is COMPRESSED")
+}

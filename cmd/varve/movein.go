@@ -108,6 +108,10 @@ func adviseOnMove(database string, err error) error {
 		return usageError("--from: %w", err)
 	case errors.Is(err, movein.ErrSourceWritable):
 		return failure{err, exitFailed, "Stop its writes first: SET GLOBAL super_read_only = ON, or in MariaDB read_only."}
+	case errors.Is(err, movein.ErrMayOpen):
+		return failure{err, exitFailed, "Keep the source read-only, and run the same command again."}
+	case errors.Is(err, movein.ErrWrittenSince):
+		return failure{err, exitFailed, database + " lacks those writes. Repeat them in Varve, or import the source anew under another name."}
 	case stopped:
 		return failure{err, exitFailed, fmt.Sprintf("Nothing has been skipped, and the same command tries again from there. If the log itself is at fault, DROP DATABASE %s in Varve, and import it anew.", database)}
 	case differs:
@@ -148,6 +152,12 @@ feed is on, this prints the GTIDs from which the old server can follow it. It is
 			return err
 		})
 		text := fmt.Sprintf("%s is open for writes, after %v and %d rows compared", args[0], took, p.ComparedRows)
+		if !p.Opening {
+			text = args[0] + " is open for writes, since an earlier cutover"
+			if p.Obstacle != nil {
+				text += "; the source could not be checked for later writes: " + oneLine(p.Obstacle.Error())
+			}
+		}
 		if gtids != "" {
 			text += "\nits feed has every later write after the GTIDs " + gtids
 		}

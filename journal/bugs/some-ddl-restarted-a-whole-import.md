@@ -6,4 +6,4 @@
 - **Fix.** The objects of such DDL, and the tables that they cascade to, go into the importer's note and are dropped. The log is applied without them up to a new snapshot, from which they are copied. DDL that only arranges partitions is passed over.
 - **Test.** `TestMovingInCopiesAgainWhatItCannotFollow` and `TestMovingInGoesOnOnceTheSourceHasUndoneWhatVarveRefuses`.
 - **Cost.** Another instant of `FLUSH TABLES WITH READ LOCK` at the source, lag during that copy, and a new comparison.
-- **Not chosen.** To copy any table that differs would hide writes that were not logged, and bugs in following DDL.
+- **Not chosen.** To repair rows one by one needs no snapshot, but unique keys and cascades make the order of the repairs matter.

@@ -119,7 +119,14 @@ const (
 	HasOld Flags = 1 << iota
 	HasNew
 	NoCascades
+	// MayEndInHashes says that the images may have further columns: those that MariaDB hides, for its long unique keys.
+	MayEndInHashes
 )
+
+// Fits reports whether the images are of a table with so many columns.
+func (c *Change) Fits(columns int) bool {
+	return c.Columns == columns || c.Columns > columns && c.Flags&MayEndInHashes != 0
+}
 
 // Encode appends the base64 of
 //

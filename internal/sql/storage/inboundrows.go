@@ -67,8 +67,8 @@ func (d *Database) newApplier(ctx *sql.Context, tx *txn.Txn, changes []inbound.C
 		earlier := len(a.rows)
 		w, err := a.writer(c)
 		for r := codec.NewReader(c.Images); r.Len() > 0 && err == nil; {
-			err = a.readRow(w, c.Flags, r)
-			unheld += bytesPerValue * (bits.OnesCount8(uint8(c.Flags&^inbound.NoCascades))*len(w.schema) + 2)
+			err = a.readRow(w, &c, r)
+			unheld += bytesPerValue * (bits.OnesCount8(uint8(c.Flags&(inbound.HasOld|inbound.HasNew)))*len(w.schema) + 2)
 			if unheld >= holdEvery && err == nil {
 				err, unheld = cmp.Or(expr.Proceed(ctx), session(ctx).Hold(ctx, int64(unheld))), 0
 			}
@@ -115,7 +115,7 @@ func (a *applier) writer(c inbound.Change) (_ *imageWriter, err error) {
 			return nil, err
 		}
 	}
-	if c.Columns != len(w.logged) {
+	if !c.Fits(len(w.logged)) {
 		return nil, errOtherColumns.New("Table '%s' has %d columns, but %d in the source", c.Table, len(w.logged), c.Columns)
 	} else if c.Flags&(inbound.HasOld|inbound.HasNew) == 0 {
 		return nil, errBadStep(errors.New("a change has no image"))
@@ -151,13 +151,13 @@ var (
 	errOtherColumns = sqlerr.Code{Number: 1535, State: "HY000"}
 )
 
-func (a *applier) readRow(w *imageWriter, flags inbound.Flags, r *codec.Reader) (err error) {
+func (a *applier) readRow(w *imageWriter, c *inbound.Change, r *codec.Reader) (err error) {
 	var images plan.Change
-	if flags&inbound.HasOld != 0 {
-		images.Old, err = w.readImage(r)
+	if c.Flags&inbound.HasOld != 0 {
+		images.Old, err = w.readImage(r, c.Columns)
 	}
-	if flags&inbound.HasNew != 0 && err == nil {
-		images.New, err = w.readImage(r)
+	if c.Flags&inbound.HasNew != 0 && err == nil {
+		images.New, err = w.readImage(r, c.Columns)
 	}
 	a.rows = append(a.rows, rowChange{w, images})
 	return err
@@ -215,7 +215,7 @@ func (a *applier) prefetch() error {
 }
 
 // readImage keeps the source's stored generated values, which may depend on the time zone of whoever wrote them.
-func (w *imageWriter) readImage(r *codec.Reader) (_ sql.Row, err error) {
+func (w *imageWriter) readImage(r *codec.Reader, columns int) (_ sql.Row, err error) {
 	image := make(sql.Row, len(w.schema))
 	for _, i := range w.logged {
 		v := inbound.ReadValue(r)
@@ -226,6 +226,9 @@ func (w *imageWriter) readImage(r *codec.Reader) (_ sql.Row, err error) {
 		} else if image[i], err = w.valueOf(i, v); err != nil {
 			return nil, err
 		}
+	}
+	for range columns - len(w.logged) {
+		inbound.ReadValue(r)
 	}
 	if len(w.virtualColumns) > 0 {
 		_, err = w.generateIn(w.env, image, w.virtualColumns, 1)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -25,17 +24,10 @@ type unfollowed struct {
 	names []string
 }
 
-var (
-	errInventsValues = errors.New("the log lacks the values of a new column")
-	errDoubtfulIndex = errors.New("the source may have given that name to another index")
-	errUsesAstray    = errors.New("it uses a table that is to be copied again")
-)
-
 // failed returns an *unfollowed, unless the cause will pass, or a new copy would not cure it.
 func (d *definition) failed(cause error) error {
 	err := fmt.Errorf("%w: %.200q", cause, d.Text)
-	refused := importer.CodeOf(cause) != 0 || slices.Contains([]error{errSpans, errInventsValues, errDoubtfulIndex, errUsesAstray, errNotUTF8}, cause)
-	if !refused || isTransient(cause) || d.names == nil {
+	if isTransient(cause) || errors.Is(cause, context.Canceled) || d.names == nil {
 		return err
 	}
 	return &unfollowed{err, d.names}
@@ -57,43 +49,32 @@ func (s statement) defined() (names []string) {
 	return names
 }
 
-// inventsValues reports whether a statement adds a column that each server would fill in its own way.
-func (s statement) inventsValues() bool {
-	_, clauses := s.tableClauses()
-	return s.at(0).Is("alter") && slices.ContainsFunc(clauses, func(c statement) bool {
-		if c.at(0).Is("modify", "change", "alter", "drop", "rename") {
-			return false
+// misfollowed returns the tables that the log has altered, and that go on differing.
+func (c *comparer) misfollowed() (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(c.done.Altered)) {
+		differs := slices.Contains(c.schemata.differing, name)
+		for _, times := range cmp.Or(c.done.Tables[name], &tableComparison{}).Suspects {
+			differs = differs || times >= lastingDifference
 		}
-		for c.at(0).Is("add", "column", "if", "not", "exists") {
-			c = c.from(1)
+		if differs {
+			names = append(names, name)
 		}
-		numbers := c.from(1).has("auto_increment", "serial") && !c.has("=")
-		return numbers || c.after("default").mentions("uuid", "uuid_short", "sys_guid", "rand", "random_bytes", "sysdate", "user", "current_user", "connection_id")
-	})
+	}
+	return names
 }
 
-var numberedName = regexp.MustCompile(`_\d+$`)
-
-// namesDoubtfulIndex is given Varve's SHOW CREATE TABLE. The source does not show which index it has made for a foreign key, so a copy
-// keeps that one when another can serve. The source drops it, and the next with no name of its own is then a there, and a_2 in Varve.
-func (s statement) namesDoubtfulIndex(create statement) bool {
-	indexes, foreign := map[string]string{}, map[string]bool{}
-	for _, part := range create.inside().list() {
-		if part.at(2).Is("foreign") {
-			foreign[part.inside().normalized()] = true
-		} else if part.has("key") {
-			indexes[catalog.Fold(part.after("key").at(0).Value())] = part.inside().normalized()
+// blameDDL returns an *unfollowed if a batch has failed at a row of a table that the log has altered.
+func (c *comparer) blameDDL(b *batch, err error) error {
+	const rowNotFound, duplicateKey, checkViolated = 1032, 1062, 3819
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, change := range b.changes {
+		code, name := importer.CodeOf(err), catalog.Fold(change.Table)
+		if c.altered[name] && (code == checkViolated || (code == rowNotFound || code == duplicateKey) && strings.Contains(catalog.Fold(err.Error()), "'"+name+"'")) {
+			return &unfollowed{err, []string{name}}
 		}
 	}
-	for i, t := range s.tokens {
-		if t.Is("index", "key", "constraint") && s.at(i-1).Is("drop", "rename", "alter") {
-			first := numberedName.ReplaceAllString(catalog.Fold(s.at(s.skipCondition(i+1)).Value()), "")
-			if foreign[indexes[first]] && indexes[first+"_2"] != "" {
-				return true
-			}
-		}
-	}
-	return false
+	return err
 }
 
 func (f *follower) isAstray(name string) bool { return slices.Contains(f.astray, catalog.Fold(name)) }
@@ -141,7 +122,10 @@ func (f *follower) noteAstray(ctx context.Context, ddl *unfollowed) error {
 
 // beginAnew replaces the note by one in which nothing has been compared.
 func (f *follower) beginAnew(ctx context.Context, astray []string) error {
-	note, _ := json.Marshal(comparison{Since: f.Progress().Position, Tables: map[string]*tableComparison{}, Astray: astray})
+	for _, name := range astray {
+		delete(f.altered, name)
+	}
+	note, _ := json.Marshal(comparison{Since: f.Progress().Position, Tables: map[string]*tableComparison{}, Astray: astray, Altered: f.altered})
 	return f.target.run(ctx, &inbound.Step{Verb: inbound.Note, Note: note}, forRows)
 }
 

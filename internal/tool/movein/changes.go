@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
@@ -20,6 +22,8 @@ type comparison struct {
 	Tables map[string]*tableComparison // by their names in lower case
 	Beats  int                         `json:",omitempty"` // see follower.beat
 	Astray []string                    `json:",omitempty"` // see again.go
+	// Altered has the tables that the log has defined since they were copied. If one differs, its DDL is taken for the cause.
+	Altered map[string]bool `json:",omitempty"`
 }
 
 type tableComparison struct {
@@ -43,6 +47,7 @@ type comparer struct {
 	mu      sync.Mutex
 	tables  map[string]*table // the source's
 	reached inbound.Position  // how far the log has been applied and noted
+	altered map[string]bool   // by then
 	changes
 }
 
@@ -59,7 +64,7 @@ func noChanges() changes {
 }
 
 func (m *Move) resumeComparing(ctx context.Context, status inbound.Status) (_ *comparer, err error) {
-	c := &comparer{stale: true, changes: noChanges()}
+	c := &comparer{stale: true, changes: noChanges(), altered: map[string]bool{}}
 	usable := json.Unmarshal(status.Note, &c.done) == nil
 	if usable && c.done.Since.File != status.Position.File {
 		_, err = m.source.locate(ctx, c.done.Since)
@@ -68,10 +73,11 @@ func (m *Move) resumeComparing(ctx context.Context, status inbound.Status) (_ *c
 		}
 	}
 	if !usable || err != nil {
-		c.done = comparison{Since: status.Position, Tables: map[string]*tableComparison{}, Astray: c.done.Astray}
+		c.done = comparison{Since: status.Position, Tables: map[string]*tableComparison{}, Astray: c.done.Astray, Altered: c.done.Altered}
 	} else if status.Position.Before(c.done.Since) {
 		c.done.Since = status.Position
 	}
+	maps.Copy(c.altered, c.done.Altered)
 	c.tables, err = m.source.linkedTables(ctx)
 	return c, ofSource(err)
 }
@@ -98,6 +104,7 @@ func (c *comparer) noteChanges(b *batch) {
 	}
 	if b.definition != nil {
 		c.redefined = true
+		c.noteAltered(b.definition)
 		seen := map[string]bool{}
 		for _, t := range parse.Lex(b.definition.Text) {
 			c.suspectFrom(catalog.Fold(t.Value()), seen)
@@ -106,7 +113,7 @@ func (c *comparer) noteChanges(b *batch) {
 	for _, change := range b.changes {
 		name := catalog.Fold(change.Table)
 		t := c.tables[name]
-		if t == nil || len(t.columns) != change.Columns {
+		if t == nil || !change.Fits(len(t.columns)) {
 			c.suspectFrom(name, map[string]bool{})
 			continue
 		}
@@ -116,6 +123,15 @@ func (c *comparer) noteChanges(b *batch) {
 		}
 		c.suspect(name, keys, true)
 		c.suspectChildren(t, change)
+	}
+}
+
+func (c *comparer) noteAltered(def *definition) {
+	wasAltered := slices.ContainsFunc(def.names, func(name string) bool { return c.altered[name] })
+	for _, name := range def.names {
+		if wasAltered || def.lexed().at(0).Is("create", "alter") {
+			c.altered[name] = true
+		}
 	}
 }
 
@@ -179,7 +195,7 @@ func (c *changes) suspect(table string, changed []string, known bool) {
 func (c *comparer) takeChanges() bool {
 	c.mu.Lock()
 	taken := c.changes
-	c.done.Since, c.changes = c.reached, noChanges()
+	c.done.Since, c.done.Altered, c.changes = c.reached, maps.Clone(c.altered), noChanges()
 	c.mu.Unlock()
 	c.stale = c.stale || taken.redefined
 	for name, keys := range taken.keys {

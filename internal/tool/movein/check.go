@@ -63,6 +63,13 @@ func (s *source) checkLog(ctx context.Context, problems *Problems) {
 			problems.add("settings binlog_do_db and binlog_ignore_db: they must be empty")
 		}
 	}
+	compressed, err := s.texts(ctx, "SELECT TABLE_NAME, COLUMN_NAME FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND COLUMN_TYPE LIKE '%COMPRESSED*/'", s.database)
+	if err != nil {
+		problems.add("the list of columns: %v", err)
+	}
+	for _, c := range compressed {
+		problems.add("table %s: its column %s is COMPRESSED, and so cannot be read from the log", c[0], c[1])
+	}
 	if channels, err := s.channels(ctx); err != nil {
 		problems.add("SHOW REPLICA STATUS: %v", err)
 	} else if len(channels) > 0 && s.variables["log_slave_updates"] == "OFF" {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"database/sql/driver"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -36,13 +37,15 @@ const (
 // Differences means that the database is not equal to its source.
 type Differences struct{ error }
 
-// keepComparing never fails: a comparison that does is tried again, and is no reason to fall behind the log.
+// keepComparing ends only to have a table copied again. A comparison that fails is repeated, and is no reason to fall behind the log.
 func (f *follower) keepComparing(ctx context.Context) error {
 	var saved []byte
 	for {
 		began := time.Now()
 		err := f.compareRound(ctx, false)
-		if note, _ := json.Marshal(f.done); err == nil && !slices.Equal(note, saved) {
+		if _, strayed := errors.AsType[*unfollowed](err); strayed {
+			return err
+		} else if note, _ := json.Marshal(f.done); err == nil && !slices.Equal(note, saved) {
 			if err = f.target.run(ctx, &inbound.Step{Verb: inbound.Note, Note: note}, forRows); err == nil {
 				saved = note
 			}
@@ -68,7 +71,13 @@ func (f *follower) compareRound(ctx context.Context, final bool) error {
 		if err := f.describeAnew(ctx); err != nil {
 			return err
 		}
+	} else if names := f.misfollowed(); names != nil && !final { // the source has run no DDL since the definitions were compared
+		return &unfollowed{fmt.Errorf("DDL has had another result in Varve: %w", f.differences(lastingDifference)), names}
 	}
+	return f.compareRows(ctx, final)
+}
+
+func (f *follower) compareRows(ctx context.Context, final bool) error {
 	maps.DeleteFunc(f.done.Tables, func(_ string, t *tableComparison) bool { return final && (t.Doubted || !f.Quick) })
 	var queries []comparedQuery
 	for name, t := range f.done.Tables {

@@ -86,6 +86,8 @@ func (f *follower) settle(ctx context.Context, def *definition) error {
 	}
 	if !f.source.isMariaDB() {
 		return nil
+	} else if s.cutsFractions(table.lexed()) {
+		return def.failed(errCutsFractions)
 	} else if err := f.settleConditions(ctx, def); err != nil {
 		return err
 	}

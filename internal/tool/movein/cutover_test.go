@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"log/slog"
@@ -45,4 +46,10 @@ func TestACutoverNeedsAReadOnlySource(t *testing.T) {
 	must(importer.run(t.Context(), &inbound.Step{Verb: inbound.Apply, To: inbound.Position{File: "log.1"}}, forRows))
 	expect(ErrSourceWritable)
 	must(importer.run(t.Context(), &inbound.Step{Verb: inbound.Note}, forRows)) // it is still the importer
+
+	unanswered := &Move{target: importer, source: &source{}, progress: Progress{Opening: true}}
+	must(importer.run(t.Context(), &inbound.Step{Verb: inbound.Open, From: inbound.Position{File: "log.1"}}, forRows))
+	if err := unanswered.giveUp(t.Context(), context.Canceled); !errors.Is(err, ErrMayOpen) {
+		t.Errorf("a cutover that was interrupted in its last step has said %v", err)
+	}
 }

@@ -33,15 +33,16 @@ type statusVariables struct {
 	flags, sqlMode, microseconds uint64
 	client, connection           uint64 // collations
 	timeZone                     string
+	oldTimestamps                bool // MySQL had explicit_defaults_for_timestamp off
 }
 
 // fixedBytes has the size of each other status variable that has one.
-var fixedBytes = map[byte]int{3: 4, 7: 2, 8: 2, 9: 8, 10: 4, 16: 1, 17: 8, 18: 2, 19: 1, 20: 1, 129: 8}
+var fixedBytes = map[byte]int{3: 4, 7: 2, 8: 2, 9: 8, 10: 4, 17: 8, 18: 2, 19: 1, 20: 1, 129: 8}
 
 // decodeStatus stops at a variable that it does not know, as a replica does. Those come last.
 func decodeStatus(data []byte) (v statusVariables) {
 	const flags, sqlMode, charsets, timeZone, catalog, invoker, databases, microseconds, mariaDBMicroseconds = 0, 1, 4, 5, 6, 11, 12, 13, 128
-	const tooManyToName = 254
+	const explicitDefaults, tooManyToName = 16, 254
 	r := codec.NewReader(data)
 	number := func(size int) uint64 {
 		var padded [8]byte
@@ -59,6 +60,8 @@ func decodeStatus(data []byte) (v statusVariables) {
 			v.client, v.connection, _ = number(2), number(2), number(2)
 		case timeZone:
 			v.timeZone = text()
+		case explicitDefaults:
+			v.oldTimestamps = r.Byte() == 0
 		case catalog:
 			text()
 		case invoker:
@@ -89,7 +92,7 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 		return nil, ofSource(err)
 	}
 	text = withoutVersions(text, status.sqlMode&ansiQuotes != 0, r.isMariaDB())
-	s := statement{text, parse.LexQuoting(text, status.sqlMode&ansiQuotes != 0), string(e.Schema), r.isOurs}
+	s := statement{text, parse.LexQuoting(text, status.sqlMode&ansiQuotes != 0), string(e.Schema), r.isOurs}.withoutSettings()
 	if text, err = s.ours(); err == errWritesRows {
 		return nil, r.checkForeignWrite(ctx, s)
 	} else if err == errSpans {
@@ -105,11 +108,8 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	def.foreignKeyChecks = status.flags&noForeignKeyChecks == 0 && s.at(1).Is("table") // other code may have a definer who has no grants here yet
 	if err := r.spellSettings(ctx, def, status); err != nil {
 		return nil, ofSource(err)
-	} else if !r.isOurs(s.current) && wording.ReadsCurrentDatabase(def.Text, def.sqlMode) {
-		def.refusal = errSpans
-	} else if s.inventsValues() {
-		def.refusal = errInventsValues
 	}
+	def.refusal = r.doubtOf(s, def, status)
 	if r.isMariaDB() {
 		if s.at(1).Is("or") && s.at(3).Is("table") {
 			def.replaces, def.Text = s.nameAt(4).name, parse.Edits{extentOf(s.at(1), s.at(2)): ""}.Apply(text)
@@ -120,6 +120,20 @@ func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent,
 	}
 	def.Text = castingTo(def.collation, def.lexed())
 	return def, nil
+}
+
+// doubtOf is for definition.refusal.
+func (r *logReader) doubtOf(s statement, def *definition, status statusVariables) error {
+	const mariaDBsExplicitDefaults = 1 << 24
+	switch {
+	case !r.isOurs(s.current) && wording.ReadsCurrentDatabase(def.Text, def.sqlMode):
+		return errSpans
+	case s.inventsValues():
+		return errInventsValues
+	case (status.oldTimestamps || r.isMariaDB() && status.flags&mariaDBsExplicitDefaults == 0) && s.declaresTimestamp():
+		return errOldTimestamps
+	}
+	return nil
 }
 
 // checkForeignWrite passes over a statement that has written rows only if it cannot have reached the database: by name, or through another's code.

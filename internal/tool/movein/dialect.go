@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -32,11 +33,15 @@ func (s statement) tableClauses() (table string, clauses []statement) {
 func before(t parse.Token) parse.Extent { return parse.Extent{Start: t.Start, End: t.Start} }
 func behind(t parse.Token) parse.Extent { return parse.Extent{Start: t.End(), End: t.End()} }
 
-// fromMySQL8 leaves out a column's REFERENCES, which that server ignores.
+// fromMySQL8 leaves out what that server ignores: a column's REFERENCES, and a large type's default that is not an expression.
 func fromMySQL8(s statement) string {
 	edits := parse.Edits{}
 	_, clauses := s.tableClauses()
 	for _, clause := range clauses {
+		at := clause.find("default")
+		if clause.at(at+1).Kind == parse.String && !clause.at(0).Is("alter") && largeType.MatchString(clause.declaredType().Text) {
+			edits[extentOf(clause.at(at), clause.at(at+1))] = ""
+		}
 		if !clause.has("foreign") {
 			reference := clause.from(clause.find("references"))
 			end := reference.nameAt(1).end
@@ -46,6 +51,20 @@ func fromMySQL8(s statement) string {
 		}
 	}
 	return edits.Apply(s.text)
+}
+
+var largeType = regexp.MustCompile(`(?i)^((tiny|medium|long)?(text|blob)|json)$`)
+
+// declaredType returns the first word of the type in a clause that defines a column.
+func (s statement) declaredType() parse.Token {
+	i := 0
+	for s.at(i).Is("add", "modify", "change", "column") {
+		i++
+	}
+	if s.at(0).Is("change") {
+		i++
+	}
+	return s.at(i + 1)
 }
 
 // castingTo has a table's CAST(x AS CHAR) name the character set of the connection that it came from.

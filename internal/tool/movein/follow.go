@@ -182,7 +182,7 @@ func (f *follower) recordOutcomes(ctx context.Context) error {
 			f.batchBytes /= 2
 			return fmt.Errorf("%w: %w", errTryAgain, err)
 		} else if err != nil {
-			return stoppedAt(f.Progress().Position, err)
+			return stoppedAt(f.Progress().Position, f.blameDDL(next.batch, err))
 		}
 		f.report(func(p *Progress) {
 			p.Position = next.stored

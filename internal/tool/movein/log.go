@@ -51,6 +51,7 @@ type logReader struct {
 	applied inbound.Position
 	replay  func(*batch)
 	until   inbound.Position // where the reader is to end, unless that is zero
+	wayBack uint32           // unless it is zero, the server whose events are passed over
 
 	at         inbound.Position // after the last event
 	nextFile   string
@@ -152,6 +153,10 @@ func (r *logReader) readEvent(ctx, waiting context.Context) error {
 	} else if err != nil {
 		return r.explain(err)
 	}
+	if r.wayBack != 0 && e.Header.ServerID == r.wayBack {
+		r.commit(e.Header)
+		return nil
+	}
 	switch e.Event.(type) {
 	case *replication.RowsEvent, *replication.TransactionPayloadEvent:
 		r.eventBytes += uint64(e.Header.EventSize)
@@ -244,6 +249,9 @@ func (r *logReader) takeRows(e *replication.RowsEvent) error {
 	}
 	if e.Flags&replication.NO_FOREIGN_KEY_CHECKS_F != 0 {
 		c.Flags |= inbound.NoCascades
+	}
+	if r.isMariaDB() && e.Table.ColumnType[e.ColumnCount-1] == mysql.MYSQL_TYPE_LONGLONG {
+		c.Flags |= inbound.MayEndInHashes
 	}
 	r.at.Part++
 	c.end = r.at

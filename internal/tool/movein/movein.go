@@ -70,8 +70,10 @@ type Progress struct {
 	ComparedRows           int64
 	// Ready says that every row has been compared, so a cutover will be short.
 	Ready bool
-	// Obstacle is what would fail a cutover, as far as is known.
+	// Obstacle is what would fail a cutover, as far as is known. After a repeated one, it is why the source's log could not be read.
 	Obstacle error
+	// Opening says that this cutover has sent the step that opens the database.
+	Opening bool
 }
 
 // New returns a Move, of whose methods Import, DryRun and Cutover one may be called.
@@ -120,7 +122,8 @@ func (m *Move) Import(ctx context.Context) error {
 	if _, refused := errors.AsType[*Problems](err); refused && m.target.created {
 		return cmp.Or(m.target.drop(ctx), err)
 	} else if errors.Is(err, ErrOpen) && m.target.importer != "" {
-		return nil
+		status, err := m.target.status(ctx)
+		return cmp.Or(err, m.checkUnwritten(ctx, status))
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 // schemata is the outcome of comparing the servers' definitions.
 type schemata struct {
 	differences Problems
+	differing   []string // the names of the tables among those, in lower case
 	// corrections is DDL that a cutover runs, to give Varve the source's own words where the log cannot have told them.
 	corrections []object
 	counters    map[string]uint64 // each table's next AUTO_INCREMENT number at the source
@@ -94,6 +95,9 @@ func (m *Move) compareDefinitions(ctx context.Context, theirs []object, theirTab
 	for _, p := range pairs {
 		if p.difference != "" {
 			c.differences = append(c.differences, p.difference)
+			if p.theirs.kind == "TABLE" {
+				c.differing = append(c.differing, catalog.Fold(p.theirs.name))
+			}
 		} else if p.correction != "" {
 			c.corrections = append(c.corrections, object{kind: p.theirs.kind, name: p.theirs.name, create: p.correction, settings: p.theirs.settings})
 		}

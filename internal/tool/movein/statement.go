@@ -34,6 +34,15 @@ func withoutVersions(text string, ansiQuotes, mariaDB bool) string {
 	return edits.Apply(text)
 }
 
+// withoutSettings blanks MariaDB's SET STATEMENT ... FOR. The event has those settings that matter.
+func (s statement) withoutSettings() statement {
+	if rest := s.after("for"); s.at(0).Is("set") && s.at(1).Is("statement") && len(rest.tokens) > 0 {
+		rest.text = strings.Repeat(" ", rest.at(0).Start) + s.text[rest.at(0).Start:]
+		return rest
+	}
+	return s
+}
+
 // errWritesRows is the verdict on any statement that is not known to leave rows alone.
 var errWritesRows = errors.New("it may write rows")
 
