@@ -156,6 +156,31 @@ func AssignLocal(ctx *sql.Context, in Variables, qualifier, name string, from Va
 	return errUndeclared.New("Undeclared variable: %s", name)
 }
 
+// Targets has the values of the variables that a statement is about to set.
+type Targets map[*Variable]any
+
+// TargetsOf returns those of a SELECT ... INTO. Any other statement sets a routine's variables only once it has ended.
+func TargetsOf(statement sqlparser.Statement, in Variables) Targets {
+	selects, _ := parse.WithoutHints(statement).(sqlparser.SelectStatement)
+	if in == nil || selects == nil || selects.GetInto() == nil {
+		return nil
+	}
+	targets := Targets{}
+	for _, name := range selects.GetInto().Variables {
+		if v := in.Find("", name.String()); v != nil {
+			targets[v] = v.Value
+		}
+	}
+	return targets
+}
+
+// Restore comes before the statement runs again.
+func (t Targets) Restore() {
+	for v, value := range t {
+		v.Value = value
+	}
+}
+
 // NoData raises the condition of a SELECT ... INTO that found no row. Outside a routine it is only a warning.
 func NoData(ctx *sql.Context, in Variables) error {
 	if in == nil {

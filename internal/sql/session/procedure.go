@@ -442,7 +442,9 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 	} else if st.Is(parse.Calls) {
 		return h.runStatement(ctx, req, out) // each of its statements finds its own transaction, and is undone by itself
 	}
+	targets := procedure.TargetsOf(st.AST, req.Locals)
 	return h.transact(ctx, st, func() error {
+		targets.Restore()
 		start := h.tx.startStatement()
 		err := cmp.Or(h.reads.overrule(h.runStatement(ctx, req, out)), ctx.Err())
 		if err != nil && !sqlerr.EndsTransaction(err) {

@@ -67,9 +67,7 @@ func (d *Database) newID(ctx context.Context, tx *txn.Txn) (catalog.ID, error) {
 
 func (d *Database) newCounter(ctx context.Context, tx *txn.Txn, after uint64) (catalog.Counter, error) {
 	id, err := d.newKeyspace(ctx, tx, catalog.ID.MarkPrefix)
-	if d.private != nil {
-		id |= temporaryCounters
-	} else if err == nil {
+	if err == nil && d.private == nil {
 		err = sequence.Create(ctx, tx, id.MarkPrefix())
 	}
 	return catalog.Counter{ID: id, After: after}, err
@@ -125,7 +123,11 @@ func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 	}
 	// A replay that wants more numbers than the first run reserved must not be given its draw.
 	const countShift = 40
-	first, err := session(w.ctx).Draw(uint64(w.def.Counter.ID)^uint64(count)<<countShift, func() (uint64, error) {
+	counter := uint64(w.def.Counter.ID) ^ uint64(count)<<countShift
+	if w.db.private != nil { // each temporary table has IDs of its own
+		counter ^= w.db.private.id
+	}
+	first, err := session(w.ctx).Draw(counter, func() (uint64, error) {
 		if first, ok := w.counter.Reserve(series, uint64(count), limit); ok {
 			return first, nil
 		}

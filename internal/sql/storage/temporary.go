@@ -43,9 +43,6 @@ type exportLog struct {
 	unexported txn.Changes // in any version since the last export
 }
 
-// temporaryCounters sets the IDs of their counters apart, for Session.Draw.
-const temporaryCounters = 1 << 39
-
 func newPrivate(name string, id uint64) *Database {
 	return &Database{name: name, private: &privateState{id: id, ids: sequence.InMemory(0)}}
 }

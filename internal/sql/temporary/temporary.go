@@ -94,6 +94,20 @@ func (s *Tables) InDoubt() *Tables {
 	return of(all)
 }
 
+// HasDoubts reports whether any table is in doubt.
+func (s *Tables) HasDoubts() bool {
+	return slices.ContainsFunc(s.list(), func(t named) bool { return t.inDoubt })
+}
+
+// KeepingDoubts returns tables that are to replace later ones. Going back cannot settle what became of a commit.
+func (s *Tables) KeepingDoubts(later *Tables) *Tables {
+	all := slices.Clone(s.list())
+	for i, t := range all {
+		all[i].inDoubt = t.inDoubt || slices.ContainsFunc(later.list(), func(l named) bool { return l.inDoubt && l.ID() == t.ID() })
+	}
+	return of(all)
+}
+
 // Export has an update for every table. Unless the other node has none of them yet, each holds only what has changed.
 func (s *Tables) Export(whole bool) (updates []storage.TemporaryUpdate) {
 	for _, t := range s.list() {

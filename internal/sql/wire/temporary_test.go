@@ -62,6 +62,21 @@ func TestForwardedReadsAfterAnUnknownOutcome(t *testing.T) {
 	TestNothingThatMayBeWrongIsReadAfterAnUnknownOutcome(t)
 }
 
+func TestATransactionSentAheadLeavesItsTemporaryTablesInDoubt(t *testing.T) {
+	r, _ := withTable(t, wire.Config{})
+	c := r.dialRaw()
+	c.mustRun("create temporary table x select 7 as id")
+	c.mustRun("set varve_store_timeout = 1")
+	r.store.SetOutage("first", simstore.OneWay)
+	c.expectAhead("ok 50002 50002 50002", "begin", "insert into t select id, 0 from x", "delete from x", "commit")
+	r.store.SetOutage("first", simstore.NoOutage)
+	c.expectAhead("ok ok 1137", "set varve_store_timeout = 30", "rollback", "select * from x")
+}
+
+func TestForwardedTransactionSentAheadLeavesItsTemporaryTablesInDoubt(t *testing.T) {
+	TestATransactionSentAheadLeavesItsTemporaryTablesInDoubt(t)
+}
+
 func TestTemporaryTablesCommitNothing(t *testing.T) {
 	r := newRig(t, wire.Config{})
 	c := r.dial("root@/d").must("create table t as select 1 as v")
