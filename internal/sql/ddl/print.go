@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"encoding/hex"
 	"fmt"
 	"strings"
 	"unicode/utf8"
@@ -26,21 +25,7 @@ func Reprint(expression string) (text string, err error) {
 
 // withPlainStrings undoes parse.WithIntroducers in a printed expression, whose strings are utf8mb4 anyway. So a table that is shown and made again is the same.
 func withPlainStrings(expression string) string {
-	edits, tokens := parse.Edits{}, parse.Lex(expression)
-	for i, t := range tokens {
-		if !t.Is("_utf8mb4") {
-			continue
-		}
-		next := tokens[i+1]
-		both := parse.Extent{Start: t.Start, End: next.End()}
-		digits, isHex := strings.CutPrefix(next.Text, "X'")
-		if next.Kind == parse.String {
-			edits[both] = next.Text
-		} else if raw, _ := hex.DecodeString(strings.TrimSuffix(digits, "'")); isHex && utf8.Valid(raw) {
-			edits[both] = quote(string(raw))
-		}
-	}
-	return edits.Apply(expression)
+	return parse.RespellIntroduced(expression, quote)
 }
 
 type printer func(column string) string

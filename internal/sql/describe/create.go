@@ -33,6 +33,15 @@ func unenclosed(expression string) string {
 
 func enclosed(expression string) string { return "(" + unenclosed(expression) + ")" }
 
+// createTableForClient puts a dump's introducers in a comment that MariaDB skips. It would store such a string without its escapes.
+func (o *object) createTableForClient() (string, error) {
+	text, err := o.createTable()
+	if o.in.session.DumpTool() != NoDumpTool {
+		text = parse.RespellIntroduced(text, func(value string) string { return "/*!50700 _utf8mb4*/" + quoteString(value) })
+	}
+	return text, err
+}
+
 func (o *object) createTable() (string, error) {
 	def, next := &catalog.Table{Collation: sql.Collation_Information_Schema_Default.Name()}, uint64(0)
 	columns, err := o.columns()

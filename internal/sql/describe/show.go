@@ -343,7 +343,7 @@ func (s *showBuilder) aboutObject() error {
 	case o.View == nil && s.Subject == "create view":
 		return errNotView.New("'%s.%s' is not VIEW", o.in.name, o.name)
 	case o.View == nil:
-		text, err := o.createTable()
+		text, err := o.createTableForClient()
 		s.set("Table Create+Table:text", row{o.name, text})
 		return err
 	case !o.showsQuery():

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"unicode/utf8"
@@ -87,6 +88,25 @@ func WithIntroducers(expression string) string {
 		}
 		return "_utf8mb4" + t.Text
 	})
+}
+
+// RespellIntroduced replaces each string that is written as by WithIntroducers, given its value.
+func RespellIntroduced(text string, respell func(value string) string) string {
+	edits, tokens := Edits{}, Lex(text)
+	for i := 1; i < len(tokens); i++ {
+		if !tokens[i-1].Is("_utf8mb4") {
+			continue
+		}
+		t := tokens[i]
+		both := Extent{tokens[i-1].Start, t.End()}
+		digits, isHex := strings.CutPrefix(t.Text, "X'")
+		if t.Kind == String {
+			edits[both] = respell(t.Value())
+		} else if raw, _ := hex.DecodeString(strings.TrimSuffix(digits, "'")); isHex && utf8.Valid(raw) {
+			edits[both] = respell(string(raw))
+		}
+	}
+	return edits.Apply(text)
 }
 
 func respellStrings(expression string, respell func(Token) string) string {
