@@ -13,10 +13,13 @@ type dumpReader struct {
 	delimiter string
 	script    *script
 	rows      int64
+	gainedCRs bool // its first line ends in CR LF, and so do those within its strings
 }
 
 func readDump(r *lineReader, f file, k chunker, sc *script) error {
 	d := &dumpReader{lineReader: r, chunker: k, delimiter: ";", script: sc}
+	firstLine, _, _ := bytes.Cut(r.peek(lookAhead), []byte("\n"))
+	d.refusesZeros, d.gainedCRs = true, bytes.HasSuffix(firstLine, []byte("\r"))
 	if f.fromMydumper {
 		d.delimiter, sc.fromMydumper = ";\n", true
 		sc.modes = modes{} // each file has its own settings
@@ -163,6 +166,7 @@ func (d *dumpReader) appendString(text []byte, quote, newQuote byte) ([]byte, er
 			}
 		case c == quote:
 			return append(text, newQuote), nil
+		case c == '\r' && d.gainedCRs && d.startsWith("\n"):
 		case c == newQuote:
 			text = append(text, '\\', c)
 		default:

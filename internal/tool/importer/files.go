@@ -169,6 +169,7 @@ type lineReader struct {
 	err error
 
 	endsLinesWithCR bool // alone, as well as with LF
+	refusesZeros    bool
 }
 
 func newLineReader(text io.Reader, path string) *lineReader {
@@ -181,9 +182,14 @@ func (r *lineReader) note(err error) {
 	}
 }
 
+var errZero = errors.New(`this line has a zero byte, so the file is probably damaged; in a string, write it as \0`)
+
 // next returns false at the end.
 func (r *lineReader) next() (byte, bool) {
 	c, err := r.in.ReadByte()
+	if c == 0 && err == nil && r.refusesZeros {
+		err = errZero
+	}
 	if err != nil {
 		r.note(err)
 		return 0, false

@@ -411,3 +411,17 @@ func TestADumpWithoutCommentsMustRestoreItsSettings(t *testing.T) {
 	f.must(f.importText(opening + table + closing))
 	f.must(f.importText(opening + table + "-- Dump completed\n"))
 }
+
+func TestADumpWithAHoleIsRefused(t *testing.T) {
+	f := newFixture(t)
+	for _, damaged := range []string{"INSERT INTO t VALUES ('a\x00\x00b');", "-- a\x00\x00b"} {
+		path := f.write("shop.sql", "CREATE TABLE t (v TEXT);\n"+damaged+"\nINSERT INTO t VALUES ('c');\n")
+		f.expectRefusal(f.newImport(importer.Config{}, path).Run(t.Context()), "shop.sql", 2)
+	}
+}
+
+func TestADumpThatWasSavedWithCRLFHasTheSameStrings(t *testing.T) {
+	f := newFixture(t)
+	f.must(f.newImport(importer.Config{}, f.write("shop.sql", "CREATE TABLE t (v TEXT);\r\nINSERT INTO t VALUES ('a\r\nb\\r\\n');\r\n")).Run(t.Context()))
+	f.expect("select v from shop.t", "a\nb\r\n")
+}
