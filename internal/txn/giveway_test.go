@@ -45,11 +45,11 @@ func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
 		upload, waits time.Duration // the buyers wait for about this long
 		want          error
 	}{
-		{"a crowd", Options{}, "image", contention.MinCrowd, 300 * ms, 0, ErrConflict},
-		{"one waiter", Options{}, "image", 1, 300 * ms, 300 * ms, nil},
-		{"one waiter, and a slow upload", Options{}, "image", 1, 3000 * ms, contention.GiveWayTimeout, ErrConflict},
-		{"a retry", Options{Wary: true}, "image", contention.MinCrowd, 300 * ms, 300 * ms, nil},
-		{"the row is the image's", Options{}, "row", contention.MinCrowd, 300 * ms, 300 * ms, nil},
+		{"a crowd", Options{GivesWay: true}, "image", contention.MinCrowd, 300 * ms, 0, ErrConflict},
+		{"one waiter", Options{GivesWay: true}, "image", 1, 300 * ms, 300 * ms, nil},
+		{"one waiter, and a slow upload", Options{GivesWay: true}, "image", 1, 3000 * ms, contention.GiveWayTimeout, ErrConflict},
+		{"a retry", Options{GivesWay: true, Wary: true}, "image", contention.MinCrowd, 300 * ms, 300 * ms, nil},
+		{"the row is the image's", Options{GivesWay: true}, "row", contention.MinCrowd, 300 * ms, 300 * ms, nil},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -83,11 +83,11 @@ func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
 
 // An upload this slow is hedged, and may then take a second trip to read back the copy that won.
 // So the buyers' wait is compared with the upload's own end.
-func TestKeptLocksLastUntilTheUploadEnds(t *testing.T) {
+func TestByDefaultLocksLastUntilTheUploadEnds(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.set("row", "0")
 		w.setLatency(1900 * ms)
-		txn, start := w.Begin(Options{KeepsLocks: true}), time.Now()
+		txn, start := w.Begin(Options{}), time.Now()
 		w.get(txn, "row", explicit)
 		w.must(putImage(w.Context(), txn, "image", noise(1000)))
 		upload, uploaded := txn.uploads[0], make(chan time.Duration, 1)
@@ -173,7 +173,7 @@ func TestAnUploadWithNoMemoryLetsGoOfALockedRow(t *testing.T) {
 		cfg := w.env().EnvConfig
 		cfg.UploadBytes = 1000
 		w.reopen(db.NewEnv(cfg), dbtest.Unpaced())
-		txn := w.Begin(Options{})
+		txn := w.Begin(Options{GivesWay: true})
 		defer txn.Abort()
 		w.get(txn, "row", explicit)
 		w.setLatency(300 * ms)

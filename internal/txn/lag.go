@@ -17,6 +17,10 @@ type lag struct {
 	due   base.Seq // the last commit that the statement should see; zero if any snapshot will do
 	floor base.Seq // the last that every statement should see
 	reads shownReads
+
+	// A lock that is granted in the middle of a statement raises due, so all of the statement's own reads may come to count.
+	watched bool       // they are being recorded
+	own     shownReads // if not, any read of a row makes it stand for all
 }
 
 // ExpectCurrent comes before a statement that should see every visible commit. The next BeginStatement ends that.
@@ -34,7 +38,7 @@ func (t *Txn) ExpectCurrentFromNow() error {
 		return ErrConflict
 	}
 	t.ExpectCurrent()
-	t.lag.floor = t.lag.due
+	t.lag.floor, t.opts.Backdating = t.lag.due, Backdating{}
 	return nil
 }
 
@@ -60,8 +64,17 @@ func (t *Txn) Seq() base.Seq {
 	return t.snap.Seq()
 }
 
-// KeepReads lets a OneShot read-only transaction catch up after it has read rows. Most never need to, and are spared the record.
-func (t *Txn) KeepReads() { t.keepsReads = true }
+// WatchReads comes before a statement that may be granted a lock between two reads. It makes ReadTooEarly exact, and lets a
+// OneShot read-only transaction catch up. Most statements need neither, and are spared the records.
+func (t *Txn) WatchReads() { t.keepsReads, t.lag.watched = true, true }
+
+// ForgetOwnReads comes before each statement, and each of a procedure's.
+func (t *Txn) ForgetOwnReads() {
+	t.lag.watched, t.lag.own = false, shownReads{reads: t.lag.own.reads[:0]}
+}
+
+// ReadTooEarly follows ExpectCurrent in the middle of a statement. It is MissedCommit for what that has read already.
+func (t *Txn) ReadTooEarly() bool { return t.missed(t.lag.own) }
 
 // keepRead notes a read of a read-only transaction, which has no read set.
 func (t *Txn) keepRead(key []byte, span func() kv.Span) {
@@ -75,6 +88,19 @@ func (t *Txn) keepRead(key []byte, span func() kv.Span) {
 	}
 }
 
+func (t *Txn) keptReads() []shownRead {
+	if t.readSchema == nil {
+		return t.kept.reads
+	}
+	return append(slices.Clip(t.kept.reads), shownRead{span: t.readSchema.span, anyWrite: true})
+}
+
+// keptChanged reports whether a commit after the snapshot may have changed what a read-only transaction has read.
+func (t *Txn) keptChanged(upTo base.Seq) bool {
+	changed := func(read shownRead) bool { return t.m.recent.lastChange(read, t.snap.Seq(), upTo) != 0 }
+	return t.snap.Seq() < upTo && (t.kept.all || slices.ContainsFunc(t.keptReads(), changed))
+}
+
 func (t *Txn) advanceReadOnly() {
 	if t.kept.all {
 		return
@@ -83,8 +109,7 @@ func (t *Txn) advanceReadOnly() {
 	if err != nil { // the old snapshot is still right, and Confirm will report a closed database
 		return
 	}
-	changed := func(read shownRead) bool { return t.m.recent.lastChange(read, t.snap.Seq(), snap.Seq()) != 0 }
-	if slices.ContainsFunc(t.kept.reads, changed) || t.readSchema != nil && changed(shownRead{span: t.readSchema.span, anyWrite: true}) {
+	if t.keptChanged(snap.Seq()) {
 		snap.Close()
 		t.kept = shownReads{all: true}
 		return
@@ -99,6 +124,10 @@ func (t *Txn) advanceReadOnly() {
 func (t *Txn) MissedCommit() bool {
 	read := t.lag.reads
 	t.lag.reads = shownReads{}
+	return t.missed(read)
+}
+
+func (t *Txn) missed(read shownReads) bool {
 	if !t.lags() || !read.all && len(read.reads) == 0 {
 		return false
 	}
@@ -110,13 +139,27 @@ func (t *Txn) MissedCommit() bool {
 
 func (t *Txn) lags() bool { return t.lag.due != 0 && t.snap != nil && t.snap.Seq() < t.lag.due }
 
+func (t *Txn) noteUnwatched(key []byte) {
+	if !t.lag.watched && !t.lag.own.all {
+		schema := t.m.schema.Load()
+		t.lag.own.all = schema == nil || !schema.span.Contains(key)
+	}
+}
+
 func (t *Txn) noteLaggingKey(key []byte, unused Parts) {
+	t.noteUnwatched(key)
+	if t.lag.watched && !t.lag.own.all {
+		t.lag.own.addKey(shownRead{span: kv.Point(key), unused: unused})
+	}
 	if t.lags() && t.m.recent.lastWrites.mayFollow(key, t.snap.Seq()) {
 		t.lag.reads.addKey(shownRead{span: kv.Point(key), unused: unused})
 	}
 }
 
 func (t *Txn) noteLaggingSpan(span kv.Span, unused Parts) {
+	if t.lag.watched {
+		t.lag.own.add(shownRead{span: span, unused: unused})
+	}
 	if t.lags() {
 		t.lag.reads.add(shownRead{span: span, unused: unused})
 	}

@@ -42,6 +42,17 @@ func (r *readSet) add(span kv.Span) bool {
 	return true
 }
 
+// adopt gives an empty set some reads. It returns the commit up to which the caller must validate them itself.
+func (r *readSet) adopt(reads []shownRead, last base.Seq) base.Seq {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, read := range reads {
+		r.spans.add(read.span)
+	}
+	r.checked = max(r.checked, last)
+	return r.checked
+}
+
 // validate reports whether all that was read is still true at upTo.
 func (r *readSet) validate(recent *recentCommits, upTo base.Seq) bool {
 	r.mu.Lock()

@@ -145,7 +145,7 @@ func (s *scan) step() (bool, error) {
 
 // awaitVisible ends a step of a read-only transaction, once what the step shows is visible.
 func (s *scan) awaitVisible(found bool) error {
-	if len(s.invisible.Changed) == 0 && !s.t.lags() {
+	if len(s.invisible.Changed) == 0 && !s.t.lags() && !s.t.lag.watched {
 		return nil
 	}
 	step := s.rest // which includes the steps that needed no check
@@ -250,7 +250,7 @@ func (s *scan) lockGap(gap kv.Span) (locked bool, _ error) {
 	share.Mode = Share
 	err := s.t.lockToRead(s.ctx, gap, share)
 	if errors.Is(err, ErrLocked) {
-		return false, s.t.advanceOrFail()
+		return false, s.t.advanceOrFail(gap)
 	}
 	return true, err
 }
@@ -270,7 +270,7 @@ func (s *scan) postponeInserts() error {
 	}
 	s.exposed = nil
 	s.t.m.awaitAppend() // if it was too late for an insert, the conflict is better found before the client has its rows
-	return s.t.advanceOrFail()
+	return s.t.advanceOrFail(nothing)
 }
 
 // record adds part of a step to the read set. It returns false if the step may be out of date.
@@ -318,6 +318,7 @@ func (s *scan) openSource() error {
 	if err := t.fixIncrementsIn(s.rest); err != nil {
 		return err
 	}
+	t.noteUnwatched(s.rest.Start)
 	if t.opts.ReadOnly {
 		t.keepRead(s.rest.Start, func() kv.Span { return s.rest })
 	}

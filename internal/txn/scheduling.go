@@ -15,7 +15,7 @@ import (
 // the keys that have been read or the writes. It is a type of its own so that no type assertion leads to the Txn.
 type view struct{ t *Txn }
 
-func (v view) Valid() bool                         { return v.t.valid() }
+func (v view) Valid() bool                         { return v.t.valid() || v.t.onlyShares }
 func (v view) Conflict() (kv.Span, bool)           { return v.t.reads.conflict() }
 func (v view) Wrote() bool                         { return v.t.Wrote() }
 func (v view) Written(key []byte) (kv.Value, bool) { return v.t.writes.get(key) }
@@ -86,7 +86,7 @@ const (
 
 func (o *Options) scheduling() contention.Options {
 	return contention.Options{
-		ReadOnly: o.ReadOnly, OneShot: o.OneShot, Wary: o.Wary, KeepsLocks: o.KeepsLocks,
+		ReadOnly: o.ReadOnly, OneShot: o.OneShot, Wary: o.Wary, GivesWay: o.GivesWay, KeepsLocks: o.KeepsLocks,
 		Pipelined: o.Pipelined, LockedReads: o.LockedReads, Extrapolate: o.Extrapolate, Client: o.Client,
 		LockTimeout: o.LockTimeout, Queues: o.Queues, LockWaits: o.LockWaits, Label: o.Label,
 		ImplicitLockBytes: o.ImplicitLockBytes, Restarts: o.Restarts,
@@ -107,31 +107,31 @@ func (t *Txn) Lock(ctx context.Context, span kv.Span, access Access) error {
 	if err := t.scheduler.Lock(ctx, span.Clone(), access); err != nil || t.snap == nil {
 		return err
 	}
-	return t.advanceOrFail()
+	return t.advanceOrFail(span)
 }
 
 func (t *Txn) lockToRead(ctx context.Context, span kv.Span, access Access) error {
 	if err := t.scheduler.Lock(ctx, span, access); err != nil {
 		return err
 	}
-	return t.advanceOrFail()
+	return t.advanceOrFail(span)
 }
 
-func (t *Txn) advanceOrFail() error {
-	if err := t.advance(); err != nil {
+// advanceOrFail follows a request for a lock.
+func (t *Txn) advanceOrFail(locked kv.Span) error {
+	if err := t.advance(); err != nil || t.scheduler.Optimistic() || !t.stale() {
 		return err
+	} else if t.onlyShares {
+		return t.checkShared(locked)
 	}
-	if !t.scheduler.Optimistic() && t.stale() {
-		return ErrConflict
-	}
-	return nil
+	return ErrConflict
 }
 
 func (t *Txn) lockToWrite(ctx context.Context, span kv.Span) error {
 	switch {
 	case t.ended:
 		return ErrEnded
-	case t.opts.ReadOnly:
+	case t.opts.ReadOnly, t.onlyShares:
 		return ErrReadOnly
 	case t.opts.Neutral:
 		return nil

@@ -85,7 +85,7 @@ func Restartable(err error) bool { return errors.Is(err, ErrConflict) || errors.
 // Options configures a transaction. A zero timeout means none.
 type Options struct {
 	// ReadOnly reads the state as of the first read, and waits for it where it is not yet durable
-	// (readonly.go). It takes no locks, whatever the Access, and never conflicts.
+	// (readonly.go). Until AllowLocks it takes no locks, whatever the Access, and never conflicts.
 	ReadOnly bool
 	// Dated has a read-only transaction note the time of its snapshot: see Txn.Moment.
 	Dated bool
@@ -127,8 +127,11 @@ type Options struct {
 	// amended it, with a predicted value: see contention/predict.go.
 	// Sessions always give one, so it is on just when Pipelined is. Its gain is in journal/predicted-writes.md.
 	Extrapolate Extrapolator
-	// KeepsLocks says that the transaction never gives up an Explicit lock because it has to wait
-	// for an upload or for memory, however many others queue for it: see contention/giveway.go.
+	// GivesWay lets the transaction give up its Explicit locks while it waits for an upload: see contention/giveway.go.
+	// Off by default, as another client may then have a lock before its holder hears of that. Sessions turn it on with Pipelined.
+	// Its gain is in journal/full-link.md, under "Rows".
+	GivesWay bool
+	// KeepsLocks says that it also waits for memory, however many others queue for those locks.
 	// Off by default: see keepLocksVariable in internal/sql/variable/define.go.
 	KeepsLocks bool
 	// Client, if it is not nil, is the connection that the transaction is for. Only
@@ -218,6 +221,7 @@ type Txn struct {
 	keepsReads bool
 	kept       shownReads
 	readSchema *schemaCache
+	onlyShares bool // it was read-only: see AllowLocks
 
 	stalls    atomic.Int64
 	stopwatch stopwatch
@@ -341,6 +345,7 @@ func (t *Txn) forget() {
 		}
 	}
 	t.reads.reset()
+	t.kept, t.readSchema = shownReads{}, nil
 	t.assumed, t.writes, t.shown = nil, writeSet{}, t.opts.shownReads()
 }
 

@@ -35,7 +35,7 @@ var lockFunctions = []lockFunction{
 		return l.owner(ctx, name)
 	}},
 	{"release_all_locks", 0, types.Int32, func(l *Set, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
-		if err := l.prepareRelease(ctx, name); err != nil {
+		if err := l.prepareRelease(ctx, name, false); err != nil {
 			return nil, err
 		}
 		return l.ReleaseNamed(), nil
@@ -81,6 +81,9 @@ func (f lockFunction) call(a *expr.Arguments) any {
 		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.Lock))
 	}
 	name = l.nameIn(name.Database, strings.Clone(name.Lock)) // it may have been cut from a long string
+	if f.name != "get_lock" {
+		l.releaseSpare()
+	}
 	v, err := f.eval(l, ctx, name, seconds)
 	if err != nil {
 		return a.Fail(err)
@@ -108,13 +111,13 @@ func (l *Set) findHome(ctx *sql.Context, name namedlock.Name) (*txn.Manager, err
 }
 
 // prepareRelease lets a global lock be released on any node, and after the current database has been dropped.
-func (l *Set) prepareRelease(ctx *sql.Context, name namedlock.Name) error {
+func (l *Set) prepareRelease(ctx *sql.Context, name namedlock.Name, undoable bool) error {
 	if name.Database != "" {
 		if _, err := l.findHome(ctx, name); err != nil && !sql.ErrDatabaseNotFound.Is(err) {
 			return err
 		}
 	}
-	_, err := l.cfg.Host.Prepare(Releases)
+	_, err := l.cfg.Host.Prepare(undoable)
 	return err
 }
 
@@ -154,7 +157,7 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 	if err != nil {
 		return nil, err
 	}
-	undo, err := l.cfg.Host.Prepare(Takes)
+	undo, err := l.cfg.Host.Prepare(true)
 	if err != nil {
 		return nil, err
 	}
@@ -173,9 +176,6 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 	if err == nil {
 		err = l.confirmGrant(ctx, home)
 	}
-	if err == nil && l.named.Times(name) == 1 {
-		err = l.cfg.Host.SeeLastHolder()
-	}
 	if err != nil {
 		if acquired {
 			l.named.Release(name)
@@ -184,11 +184,13 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 		return nil, err
 	}
 	l.noteGrant(name, home)
-	l.cfg.Host.NoteGrant(func() {
-		if own, held := l.findOwn(name); held {
-			l.releaseOnce(own)
+	if l.named.Times(name) == 1 {
+		if err := l.cfg.Host.SeeLastHolder(); err != nil {
+			l.spare = append(l.spare, name)
+			return nil, err
 		}
-	})
+	}
+	l.recordGrant(name)
 	return int8(1), nil
 }
 
@@ -229,8 +231,11 @@ func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) (any
 		}
 		return int8(0), nil
 	}
-	if err := l.prepareRelease(ctx, name); err != nil {
+	recent := l.lastGrant(own)
+	if err := l.prepareRelease(ctx, name, recent >= 0 && l.granted[recent].at >= l.cfg.Host.RetryPoint()); err != nil {
 		return nil, err
+	} else if recent >= 0 {
+		l.granted = slices.Delete(l.granted, recent, recent+1)
 	}
 	l.Check()
 	l.releaseOnce(own)
@@ -249,7 +254,7 @@ func (l *Set) releaseOnce(own namedlock.Name) {
 func (l *Set) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ error) {
 	home, err := l.findHome(ctx, name)
 	if err == nil {
-		_, err = l.cfg.Host.Prepare(Asks)
+		_, err = l.cfg.Host.Prepare(true)
 	}
 	if err != nil {
 		return nil, err

@@ -62,24 +62,15 @@ type Host interface {
 	// Follow returns an error that sends the statement to another node, if it can go.
 	Follow(*base.Elsewhere) error
 	// Prepare comes before a function answers or changes a lock. After undo, the statement can still go to another node.
-	Prepare(Use) (undo func(), _ error)
-	// SeeLastHolder follows a grant. From then on the transaction reads what the last holder wrote, or fails.
+	// Unless UndoGrants can undo what it does, the statement cannot run again.
+	Prepare(undoable bool) (undo func(), _ error)
+	// SeeLastHolder follows a grant. The whole statement, and the rest of the transaction, reads what the last holder wrote, or fails.
 	SeeLastHolder() error
-	// NoteGrant takes the function that releases a lock once, in case its statement is run again or lost.
-	NoteGrant(giveBack func())
+	// RetryPoint returns the latest point from which the statement might run again.
+	RetryPoint() Mark
 	// Main returns the transaction on the database whose rows are in use, and that database, or nils.
 	Main() (*txn.Txn, *storage.Database)
 }
-
-// Use is what a function does with a named lock.
-type Use int
-
-// The uses.
-const (
-	Asks Use = iota
-	Takes
-	Releases
-)
 
 // Config is what a Set needs of its session.
 type Config struct {
@@ -109,6 +100,11 @@ type Set struct {
 	global []string
 	// Borrowed says that this is a forwarded session, whose client's node keeps named locks in a database.
 	Borrowed bool
+
+	// See undo.go.
+	grants  Mark
+	granted []grant
+	spare   []namedlock.Name
 
 	lastScope    lockclaim.Scope
 	scopeVersion system.Version // of the accounts
@@ -243,7 +239,7 @@ func (l *Set) ReleaseNamed() int32 {
 	for _, w := range l.namedWatches {
 		w.stop()
 	}
-	l.namedWatches, l.global = nil, nil
+	l.namedWatches, l.global, l.granted, l.spare = nil, nil, nil, nil
 	return released
 }
 

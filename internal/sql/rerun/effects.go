@@ -1,14 +1,16 @@
 package rerun
 
 // Effects is what a run of a statement has done, apart from its reads and writes. A run only ever adds to them.
-type Effects uint16
+type Effects uint32
 
 // These decide whether the statement may run again.
 const (
 	// Streamed has sent the client some of its rows.
 	Streamed Effects = 1 << iota
-	// Irreversible has done what no rollback can reach: it has read the client's file, taken a named lock, committed, or the like.
+	// Irreversible has done what no rollback can reach: it has read the client's file, released an older named lock, committed, or the like.
 	Irreversible
+	// UsedLocks has taken a named lock, or asked about one. It can run again only on this node, which has its locks.
+	UsedLocks
 	// Committed has committed something in its middle, as a procedure may.
 	Committed
 	// CommittedFirst had ended the open transaction, with success, before it looked for its database, as BEGIN and DDL do.

@@ -82,7 +82,7 @@ func Decide(f Facts) Action {
 		}
 	case Moved, Closed:
 		switch {
-		case !unseen, f.SessionEnded, f.Failure == Closed && f.Tries >= maxTries:
+		case !unseen, f.Has(UsedLocks), f.SessionEnded, f.Failure == Closed && f.Tries >= maxTries:
 		case f.Has(CommittedFirst):
 			return CarryOn
 		case !f.InTransaction:

@@ -46,20 +46,10 @@ func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
 		}
 		next, action = b.transition(st)
 	}
-	if err := obstacleOf(action); err != nil && (st.Kind == parse.Define || st.Is(parse.StandsAlone) || !b.tx.postponesRefusal(action)) {
+	if err := b.tx.admit(action); err != nil && (st.Kind == parse.Define || st.Is(parse.StandsAlone) || !b.tx.postponesRefusal(action)) {
 		return err
 	}
 	b.tx.mode = next
-	return nil
-}
-
-func obstacleOf(action txnmode.Action) error {
-	switch action {
-	case txnmode.RefuseWrite:
-		return txn.ErrReadOnly
-	case txnmode.Upgrade:
-		return errMustUpgrade
-	}
 	return nil
 }
 
@@ -106,7 +96,7 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 		return err
 	}
 	b.releaseTables()
-	// An upgrade is a replay, which a procedure's own transaction cannot have.
+	// An upgrade may need a replay, which a procedure's own transaction cannot have.
 	b.tx.mode = txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && b.tx.defaultReadOnly(), begin.Snapshot && !b.run.midStatement())
 	if !begin.Snapshot {
 		return nil
@@ -200,6 +190,7 @@ func (b *boundaries) cross(ctx context.Context, keep bool) (err error) {
 
 // runInProcedure runs one statement of a procedure, or evaluates one of its expressions, as if the client had sent it.
 func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, work func() error) error {
+	b.run.step = st
 	if err := b.enlist(ctx, st); err != nil {
 		return err
 	} else if b.tx.mode.Open() {
@@ -208,7 +199,7 @@ func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, wo
 	}
 	// This statement has its own transaction, so it can be run again whatever those before it have done.
 	defer b.run.leave(b.run.frame)
-	b.run.Effects = b.run.Effects&^rerun.Irreversible | rerun.Crossed
+	b.run.Effects = b.run.Effects&^(rerun.Irreversible|rerun.UsedLocks) | rerun.Crossed
 	from, rehearsed := b.retrier.mark(new(retryPoint), ofStep), rehearsal{closed: true}
 	defer b.retrier.unmark(from)
 	err := b.retrier.retry(ctx, from, nil, func() error { return b.attemptAlone(ctx, st, work, &rehearsed) })

@@ -28,7 +28,8 @@ type Cluster struct {
 	Roster   Roster
 	Limits   forward.Limits
 	Standbys *standby.Set
-	// Suspension may be nil.
+	// Locate returns the node that has a database, without opening it. It may be nil, and so may Suspension.
+	Locate     func(base.DatabaseID) rpc.ID
 	Suspension *suspension.Monitor
 }
 
@@ -57,6 +58,7 @@ func (e *Engine) servePeers() {
 		return s
 	})
 	e.locks.Serve(e.system)
+	askIfLocked.ServeQuery(e.cluster.Peers, e.hasTableLocks)
 	fetchOutline.ServeQuery(e.cluster.Peers, func(ctx context.Context, _ rpc.ID, request outlineRequest) (*storage.Outline, error) {
 		return e.outlineHere(system.WithStoreTimeout(ctx, request.StoreTimeout), request.Database)
 	})

@@ -74,7 +74,7 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 }
 
 func (tx *txnManager) mayWithhold() bool {
-	return tx.main != nil && tx.mode.Open() && !tx.onSnapshot() && !tx.run.Has(rerun.Irreversible) && !tx.main.Pipelined()
+	return tx.main != nil && tx.mode.Open() && !tx.mode.OnSnapshot() && !tx.run.Has(rerun.Irreversible|rerun.UsedLocks) && !tx.main.Pipelined()
 }
 
 func (tx *txnManager) confirmMain(ctx context.Context, provisional hotrows.Reads, failed, wholeValues bool) error {

@@ -226,18 +226,20 @@ func TestProceduresThatCommitInBatchesLoseNoUpdate(t *testing.T) {
 	})
 }
 
-func TestAProceduresTransactionThatTookANamedLockIsNotRetried(t *testing.T) {
-	withSlowLog(t, func(l *slowLog) {
-		s := l.connect("use d", `create procedure p() begin declare x int; insert into child values (1, null); start transaction;
-			select n into x from t where id = 1; set @ignored = get_lock('a', 0) + sleep(1); update t set n = x + 10 where id = 2; commit; end`)
-		reply := l.start(s, "call p()")
-		time.Sleep(time.Second / 2)
-		l.must(l.connect("use d"), "update t set n = 5 where id = 1")
-		if got := <-reply; got != "error 50002" {
-			l.Errorf("got %s", got)
-		}
-		l.expect(s, "select n, release_all_locks() from t where id = 2", "[[0 1]]")
-	})
+func TestAProceduresTransactionIsRetriedUnlessItHasReleasedAnOlderLock(t *testing.T) {
+	for call, want := range map[string][2]string{"get_lock('a', 0)": {"ok 0", "[[15 2]]"}, "release_lock('older')": {"error 50002", "[[0 0]]"}} {
+		withSlowLog(t, func(l *slowLog) {
+			s := l.connect("use d", "do get_lock('older', 0)", `create procedure p() begin declare x int; insert into child values (1, null); start transaction;
+				select n into x from t where id = 1; set @ignored = `+call+` + sleep(1); update t set n = x + 10 where id = 2; commit; end`)
+			reply := l.start(s, "call p()")
+			time.Sleep(time.Second / 2)
+			l.must(l.connect("use d"), "update t set n = 5 where id = 1")
+			if got := <-reply; got != want[0] {
+				l.Errorf("%s: got %s", call, got)
+			}
+			l.expect(s, "select n, release_all_locks() from t where id = 2", want[1])
+		})
+	}
 }
 
 func TestAReadThatIsNotConfirmedLeavesNoValueInAVariable(t *testing.T) {

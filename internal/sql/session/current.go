@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
@@ -34,14 +34,19 @@ func (tx *transaction) all(yield func(*dbTxn) bool) {
 
 // expectCurrent comes before each statement, and each of a procedure's. checkCurrent follows it.
 func (tx *txnManager) expectCurrent() {
-	if !tx.asksReadCommitted() || tx.run.replaying || tx.mode == txnmode.ReadLocks {
-		return
-	}
+	current := tx.asksReadCommitted() && !tx.run.replaying && tx.mode != txnmode.ReadLocks
 	for t := range tx.all {
-		if !t.keepsSnapshot {
+		t.ForgetOwnReads()
+		if current && !t.keepsSnapshot {
 			t.ExpectCurrent()
 		}
 	}
+}
+
+// mayAwaitNamedLock reports whether a query's reads are worth recording for readTooEarly. A wrong no can only cost a conflict.
+func (tx *txnManager) mayAwaitNamedLock(q *planner.Query) bool {
+	inProcedure := tx.run.depth > 0 && !tx.run.enclosed
+	return q.CallsFunctions() || inProcedure && tx.mode != txnmode.Idle || tx.run.request.Statement.Is(parse.UsesNamedLocks)
 }
 
 // seeLastHolder follows the grant of a named lock, and a wait for LOCK TABLES. Package txn does the same for a row's lock.
@@ -51,8 +56,17 @@ func (tx *txnManager) seeLastHolder() error {
 	for t := range tx.all {
 		if err := t.ExpectCurrentFromNow(); err != nil {
 			return tx.run.fail(errMissedCommit)
-		} else if !t.CatchUp() && tx.run.request.Statement.Is(parse.UsesRows) {
-			tx.run.readTooEarly = true
+		}
+	}
+	return nil
+}
+
+// readTooEarly follows seeLastHolder. It returns a conflict if the running statement, with its functions and triggers, has
+// already read something that is out of date. A statement does not choose the order of its parts, so the lock covers them all.
+func (tx *txnManager) readTooEarly() error {
+	for t := range tx.all {
+		if t.ReadTooEarly() || tx.run.listed[t.database] && !t.CatchUp() {
+			return tx.run.fail(errMissedCommit)
 		}
 	}
 	return nil
@@ -60,9 +74,8 @@ func (tx *txnManager) seeLastHolder() error {
 
 // checkCurrent returns a statement's outcome, or a conflict if a commit that it should have seen might have given another.
 func (tx *txnManager) checkCurrent(outcome error) error {
-	again := tx.run.readTooEarly && tx.run.onlyTookLocks && !tx.run.Has(rerun.Streamed) && !tx.log.lost
 	for t := range tx.all {
-		if (t.MissedCommit() || again) && (outcome == nil || !sqlerr.EndsTransaction(outcome) && !tx.saysNothing(outcome)) {
+		if t.MissedCommit() && (outcome == nil || !sqlerr.EndsTransaction(outcome) && !tx.saysNothing(outcome)) {
 			return tx.run.fail(errMissedCommit)
 		}
 	}

@@ -144,6 +144,9 @@ func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 	if sessionOf(ctx).locks.EndsWith(name) {
 		return sqlerr.Unsupported.New("Release this session's named locks in database '%s' before it drops that database", name)
 	}
+	if err := sessionOf(ctx).locks.awaitUnlocked(ctx, name); err != nil {
+		return err
+	}
 	err := h.engine.catalog.Drop(ctx, name)
 	h.run.AddIf(!sql.ErrDatabaseNotFound.Is(err), rerun.Irreversible)
 	h.run.AddIf(err == nil, rerun.TookEffect)

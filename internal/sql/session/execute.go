@@ -20,7 +20,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 	s.meter.begin(req, s.tx.main)
 	defer func() { s.meter.end(req, result, err) }()
 	from, sent := s.retrier.mark(&s.retrier.atRequest, ofRequest), req.Statement
-	defer s.retrier.giveBackLocks()
+	defer s.locks.EndRequest()
 	defer s.retrier.unmark(from)
 	err = s.retrier.retry(ctx, from, nil, func() (err error) {
 		req.rehearsed.closed = req.rehearsed.closed || from.bound // which would be lost with its database
@@ -65,13 +65,13 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 	if req.Describe {
 		st = idle.statement
 	}
-	if err = s.boundaries.enlist(ctx, st); err != nil && err != errMustUpgrade {
+	if err = s.boundaries.enlist(ctx, st); err != nil {
 		return nil, err
 	}
 	req.capture(s.BaseSession)
 	from := s.retrier.mark(&s.retrier.atStatement, ofStatement)
 	defer s.retrier.unmark(from)
-	err = s.retrier.retry(ctx, from, err, func() (err error) {
+	err = s.retrier.retry(ctx, from, nil, func() (err error) {
 		result, err = s.attempt(ctx, req, stream)
 		return err
 	})

@@ -21,6 +21,7 @@ type execution struct {
 	request   *request
 	replaying bool
 	rowsOf    *storage.Database // the one database whose rows it has used, past or present, in any of its transactions
+	step      *parse.Statement  // the latest of a procedure's statements or expressions, or nil
 	fatal     error             // ended the transaction, so no handler may swallow it
 
 	draws   int       // how many of request.draws a replay has used
@@ -28,11 +29,6 @@ type execution struct {
 	overran time.Time // when a replay had used them all
 	random  *rand.ChaCha8
 	zone    *zone.Zone // made on first use
-
-	onlyTookLocks bool     // it is Irreversible for no other reason, so it can run again if it keeps them meanwhile
-	grants        []func() // give those back
-	askedOfLocks  bool     // but not if it has, since it would then see those
-	readTooEarly  bool     // it had read, before one was granted, what has since changed
 
 	signalled procedure.Signalled
 	functions []*calledFunction

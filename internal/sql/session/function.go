@@ -49,10 +49,10 @@ func (tx *txnManager) admitWriter() error {
 		if tx.postponesRefusal(action) {
 			return nil
 		}
-		return obstacleOf(action)
+		return tx.admit(action)
 	case run.replaying:
 		return run.fail(errDiverged)
-	case run.Has(rerun.Irreversible | rerun.Streamed):
+	case run.Has(rerun.Irreversible | rerun.UsedLocks | rerun.Streamed):
 		return run.fail(sqlerr.Unsupported.New("A SET cannot take a named lock and then call a function that writes; use two statements"))
 	default:
 		return run.fail(errMustWrite)

@@ -1,11 +1,12 @@
 package session
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/lockset"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -37,28 +38,32 @@ func (l *lockHost) OpenCurrent(ctx *sql.Context) (*storage.Database, error) {
 
 func (l *lockHost) Follow(elsewhere *base.Elsewhere) error { return l.tx.needs(elsewhere) }
 
-func (l *lockHost) Prepare(use lockset.Use) (undo func(), _ error) {
+func (l *lockHost) Prepare(undoable bool) (undo func(), _ error) {
 	if l.run.inView {
 		return nil, errActsAsReader
 	}
-	before, retry := l.run.Effects, l.run.retry
-	undoable := l.run.onlyTookLocks || !before.Has(rerun.Irreversible)
-	if err := l.tx.forbidReplay(); err != nil {
-		return nil, err
+	before, effect := l.run.Effects, rerun.Irreversible
+	if undoable {
+		effect = rerun.UsedLocks
 	}
-	l.run.onlyTookLocks = undoable && use != lockset.Releases && !l.run.request.Statement.Is(parse.MayCommit|parse.CommitsItself)
-	if use == lockset.Asks { // a procedure's transaction may ask again, as no client has seen the answer
-		l.run.retry, l.run.askedOfLocks = retry, true
+	if err := l.tx.prepareEffect(effect); err != nil {
+		return nil, err
 	}
 	return func() { l.run.Effects = before }, l.tx.awaitPending() // the lock's next holder must see what a procedure did under it
 }
 
-func (l *lockHost) SeeLastHolder() error { return l.tx.seeLastHolder() }
+func (l *lockHost) SeeLastHolder() error {
+	return cmp.Or(l.tx.seeLastHolder(), l.tx.readTooEarly())
+}
 
-func (l *lockHost) NoteGrant(giveBack func()) {
-	if l.run.onlyTookLocks {
-		l.run.grants = append(l.run.grants, giveBack)
+func (l *lockHost) RetryPoint() (latest lockset.Mark) {
+	if p := l.retrier.innermost; p != nil {
+		latest = p.grants
 	}
+	if l.run.retry.current() {
+		latest = max(latest, l.run.retry.grants)
+	}
+	return latest
 }
 
 func (l *lockHost) Main() (*txn.Txn, *storage.Database) {

@@ -103,7 +103,7 @@ func (s *Session) addParts(busy *busyParts) {
 	s.tx = place(&busy.tx, txnManager{core: c, meter: s.meter, hotRows: s.hotRows})
 	s.tx.onGrowth = s.tx.afford
 	s.tx.assign = s.assign
-	s.retrier = place(&busy.retrier, retrier{core: c, meter: s.meter, tx: s.tx, runAgain: s.runAgain})
+	s.retrier = place(&busy.retrier, retrier{core: c, meter: s.meter, tx: s.tx, locks: &busy.lockSet, runAgain: s.runAgain})
 	s.parser = place(&busy.parser, planner.Parser{Cache: s.engine.plans, Process: s.process, Vars: s.vars, Memory: s.memory.Account})
 	s.databases = place(&busy.databases, locator{core: c, tx: s.tx})
 	s.locks = place(&busy.locks, lockHost{core: c, tx: s.tx, retrier: s.retrier, parser: s.parser, databases: s.databases})

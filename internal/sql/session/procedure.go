@@ -21,7 +21,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/hotrows"
@@ -324,15 +323,15 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 func (h *routineHost) CleanUp(failure error, handler func()) {
 	run, locks := h.run, h.boundaries.locks
 	lostConflict := isConflict(failure) || sqlerr.Conflict.Is(failure)
-	if !lostConflict || !run.Has(rerun.Irreversible) || run.replaying || run.enclosed || !locks.HoldsOwnNamed() {
+	if !lostConflict || !run.Has(rerun.Irreversible|rerun.UsedLocks) || run.replaying || run.enclosed || !locks.HoldsOwnNamed() {
 		return
 	}
-	if run.retry.cures(run.fatal) {
+	if run.retry.cures(run.fatal) || h.boundaries.retrier.cures(&h.boundaries.retrier.atStatement, failure) {
 		return
 	}
 	h.tx.abort()
 	run.fatal = nil
-	run.Add(rerun.Crossed)
+	run.Add(rerun.Crossed | rerun.Irreversible)
 	handler()
 	if !sqlerr.UnknownOutcome.Is(run.fatal) {
 		run.fail(failure)
@@ -460,7 +459,7 @@ func (h *routineHost) allowDynamicSQL(st *parse.Statement) error {
 	switch _, executes := st.AST.(*sqlparser.Execute); {
 	case h.run.enclosed: // whoever set the trigger off would go on to execute, unconfined, whatever it had prepared
 		return ddl.ErrEnclosedDynamicSQL
-	case executes && !h.run.replaying && h.tx.mode != txnmode.Snapshot:
+	case executes && !h.run.replaying:
 		// No log has the client's PREPAREs, so a replay could find another statement under the name.
 		h.run.Add(rerun.Unrepeatable)
 	case h.run.retry.current(): // the CALL is past replaying already

@@ -28,7 +28,7 @@ type procedureRetry struct {
 func (h *routineHost) NewTransaction(ctx *sql.Context) procedure.Transaction {
 	run, tx := h.run, h.tx
 	own := run.Has(rerun.Crossed) && !run.enclosed && (tx.mode.Open() || !h.vars.Autocommit)
-	if !own || !run.Has(rerun.Irreversible) || run.retry.current() {
+	if !own || !run.Has(rerun.Irreversible|rerun.UsedLocks) || run.retry.current() {
 		return nil
 	}
 	// A restart forgets all that the transaction has read, so the retry must read all of it again.
@@ -36,7 +36,7 @@ func (h *routineHost) NewTransaction(ctx *sql.Context) procedure.Transaction {
 		return nil
 	}
 	run.retry = &procedureRetry{
-		retryPoint: retryPoint{savedState: tx.save(), scope: ofProcedure}, retrier: h.boundaries.retrier, ctx: ctx, ended: tx.ended,
+		retryPoint: retryPoint{savedState: tx.save(), scope: ofProcedure, grants: h.boundaries.locks.Grants()}, retrier: h.boundaries.retrier, ctx: ctx, ended: tx.ended,
 		signalled: run.signalled, restoreRoutine: h.vars.MarkRoutine(),
 	}
 	return run.retry
@@ -49,7 +49,7 @@ func (r *procedureRetry) current() bool {
 
 // cures reports whether Retry will follow a failure.
 func (r *procedureRetry) cures(failure error) bool {
-	return r.current() && r.retrier.decide(&r.retryPoint, failure) == rerun.Replay
+	return r.current() && r.retrier.cures(&r.retryPoint, failure)
 }
 
 // keepPrepared comes before PREPARE or DEALLOCATE.

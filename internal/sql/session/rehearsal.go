@@ -31,8 +31,8 @@ type rehearsal struct{ closed, conflicted bool }
 
 // rehearse returns the failure that is to take the place of a statement's outcome, or else that outcome.
 func (tx *txnManager) rehearse(done *rehearsal, outcome error) error {
-	// A statement that runs again may draw other AUTO_INCREMENT numbers, and a test would notice that.
-	if !tx.engine.rehearsing.Load() || sqlerr.EndsTransaction(outcome) || tx.run.Has(rerun.Drew) || tx.log.restarts >= rerun.MaxReplays/2 || !tx.replayable() {
+	// A statement that runs again may draw other AUTO_INCREMENT numbers, or wait again for a named lock, and a test would notice that.
+	if !tx.engine.rehearsing.Load() || sqlerr.EndsTransaction(outcome) || tx.run.Has(rerun.Drew|rerun.UsedLocks) || tx.log.restarts >= rerun.MaxReplays/2 || !tx.replayable() {
 		return outcome
 	}
 	switch {

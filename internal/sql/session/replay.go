@@ -24,8 +24,6 @@ const usualStatements = 8
 var (
 	// errDiverged ends a replay in which a procedure, on newer data, reaches something that cannot be replayed.
 	errDiverged = sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (a procedure would now do something else)")
-	// errMustUpgrade has a statement run again, once its transaction has been upgraded.
-	errMustUpgrade = fmt.Errorf("%w: this transaction cannot be replayed, so it cannot write after its snapshot; start it with BEGIN", txn.ErrConflict)
 	// errMustQueue has a transaction that has skipped a crowded row's queue replayed now, as it soon cannot be.
 	errMustQueue = fmt.Errorf("%w: a transaction that cannot be replayed must hold its locks", txn.ErrConflict)
 )
@@ -36,7 +34,7 @@ func (r *retrier) record(req *request, out *output.Buffer, err error) {
 	switch {
 	case log.lost:
 		return
-	case r.run.Has(rerun.Irreversible | rerun.Unrepeatable | rerun.Crossed), err != nil && r.run.Has(rerun.Streamed):
+	case r.run.Has(rerun.Irreversible | rerun.UsedLocks | rerun.Unrepeatable | rerun.Crossed), err != nil && r.run.Has(rerun.Streamed):
 		log.forget(budget)
 		return
 	case r.isHarmless(req, err):

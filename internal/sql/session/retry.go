@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -31,9 +32,10 @@ const (
 
 type retryPoint struct {
 	savedState
-	scope scope
-	outer *retryPoint
-	tries int // that have failed
+	scope  scope
+	outer  *retryPoint
+	tries  int // that have failed
+	grants lockset.Mark
 
 	// These are for ofRequest.
 	bound      bool // the transaction had used a database
@@ -46,16 +48,16 @@ type retrier struct {
 	*core
 	innermost              *retryPoint
 	atRequest, atStatement retryPoint // here, so that a statement allocates neither
-	spareGrants            []func()   // see giveBackLocks
 
 	meter    *statementMeter
 	tx       *txnManager
+	locks    *lockset.Set
 	runAgain func(context.Context, *request, *output.Buffer) error
 }
 
 // mark makes p the session as it is now. It must be followed by unmark.
 func (r *retrier) mark(p *retryPoint, of scope) *retryPoint {
-	*p = retryPoint{savedState: r.tx.save(), scope: of, outer: r.innermost, bound: r.tx.main != nil, lastCommit: r.tx.lastCommit}
+	*p = retryPoint{savedState: r.tx.save(), scope: of, outer: r.innermost, grants: r.locks.Grants(), bound: r.tx.main != nil, lastCommit: r.tx.lastCommit}
 	r.innermost = p
 	return p
 }
@@ -107,11 +109,13 @@ func (r *retrier) cure(ctx context.Context, from *retryPoint, err error) error {
 	return nil
 }
 
+// cures reports whether the work from a point would run again after a failure.
+func (r *retrier) cures(from *retryPoint, failure error) bool {
+	return r.decide(from, failure) == rerun.Replay
+}
+
 func (r *retrier) decide(from *retryPoint, err error) rerun.Action {
 	facts := rerun.Facts{Effects: r.run.Effects, Tries: from.tries + 1}
-	if r.run.onlyTookLocks && !r.run.askedOfLocks && from.scope == ofStatement && errors.Is(sqlerr.Cause(err), errMissedCommit) {
-		facts.Effects &^= rerun.Irreversible
-	}
 	switch {
 	case from.scope == ofRequest:
 		facts.Failure, facts.InTransaction, facts.SessionEnded = r.tx.failureOf(err), from.bound, r.process.Context().Err() != nil
@@ -137,6 +141,8 @@ func (r *retrier) mustTell(conflict error) bool {
 		return true
 	case main == nil:
 		return false
+	case main.keepsSnapshot && (deadlocked || errors.Is(cause, txn.ErrLockedRowChanged)): // a replay would move the snapshot
+		return true
 	case (deadlocked || gaveWay) && log.locked: // a restart would release locks that the client was told it holds
 		return !main.Pipelined() || main.Overruled() // unless it has agreed to that
 	}
@@ -149,18 +155,10 @@ func (r *retrier) rewind(to *retryPoint) {
 	r.run.fatal = nil
 	if req := r.run.request; to.scope <= ofStatement {
 		req.draws, req.times, req.positions = nil, nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
-		if r.run.onlyTookLocks {
-			r.spareGrants, r.run.grants = append(r.spareGrants, r.run.grants...), nil
-		}
 	}
-}
-
-// giveBackLocks ends a request. It releases the named locks of those runs that have been undone, of which no client has heard.
-func (r *retrier) giveBackLocks() {
-	for _, giveBack := range r.spareGrants {
-		giveBack()
+	if to.scope != ofRequest || !r.run.Has(rerun.Irreversible|rerun.Streamed) { // or else the client may know of its locks
+		r.locks.UndoGrants(to.grants)
 	}
-	r.spareGrants = nil
 }
 
 // restart puts a transaction that has lost a conflict back where it was at from, but on newer data.
@@ -171,10 +169,6 @@ func (r *retrier) restart(ctx context.Context, from *retryPoint, conflict error)
 	tx.temporary = nil
 	if crossed { // no statement of the client's is in this transaction, and its variables may go further back than from
 		tx.log.variables, tx.log.variableBytes, tx.log.lost = nil, 0, false
-	}
-	if conflict == errMustUpgrade {
-		tx.upgrade()
-		return r.replay(ctx)
 	}
 	if errors.Is(sqlerr.Cause(conflict), errSchemaMoved) {
 		tx.schemas = nil

@@ -123,12 +123,12 @@ func (r *queryRunner) enter(q *planner.Query, env *expr.Env) error {
 	}
 	r.run.phase = executing
 	for _, d := range q.RowSources {
-		if err := r.tx.admitSharer(d, q); err != nil {
+		if t, err := r.tx.on(d, true); err != nil {
 			return err
-		} else if t, err := r.tx.on(d, true); err != nil {
+		} else if err := r.tx.admitSharer(env.Ctx, d, q); err != nil {
 			return err
-		} else if q.CallsFunctions() || r.run.request.Statement.Is(parse.UsesNamedLocks) { // it may wait for a lock between two reads
-			t.KeepReads()
+		} else if r.tx.mayAwaitNamedLock(q) {
+			t.WatchReads()
 		}
 	}
 	r.run.AddIf(q.ReadsCatalog, rerun.ReadCatalog)

@@ -38,7 +38,7 @@ func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) erro
 	}
 	l.ReleaseTables()
 	d, claims, err := l.claimsOf(ctx, lock)
-	if err == nil && d != nil && l.holdsOthersOff(lock) {
+	if err == nil && d != nil {
 		err = l.takeTables(ctx, d, lock, claims)
 	}
 	if err != nil || d != nil && !isLocal(lock) {
@@ -77,7 +77,7 @@ func (l *lockHost) takeTables(ctx *sql.Context, d *storage.Database, st *sqlpars
 
 // claimsOf checks the tables of a LOCK TABLES. The database is nil if they are all the node's own, and only read.
 func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *storage.Database, claims tablelock.Claims, err error) {
-	writes, holdsOff := slices.ContainsFunc(lock.Tables, locksForWrite), l.holdsOthersOff(lock)
+	writes := slices.ContainsFunc(lock.Tables, locksForWrite)
 	l.tx.mode = txnmode.Reading
 	defer l.tx.abort()
 	for _, locked := range lock.Tables {
@@ -105,7 +105,7 @@ func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *st
 			continue
 		}
 		needed := []sql.PrivilegeType{sql.PrivilegeType_Select}
-		if holdsOff {
+		if !l.dumping() || !isLocal(lock) { // an account that may read may dump, as it may hold writers off with FOR SHARE
 			needed = append(needed, sql.PrivilegeType_LockTables)
 		}
 		if err := l.access.CheckVisible(ctx, database, table); err != nil {
@@ -134,7 +134,7 @@ func (l *lockHost) claim(ctx *sql.Context, d *storage.Database, claims *tableloc
 		named.Mode = tablelock.Write
 	}
 	claims.Named = append(claims.Named, named)
-	reach := reach{ctx: ctx, db: d, parser: l.parser, claims: claims, called: map[routineName]bool{}}
+	reach := reach{ctx: ctx, db: d, parser: l.parser, claims: claims}
 	if table, err := d.Table(ctx, name); err != nil {
 		return err
 	} else if table != nil {
@@ -221,12 +221,6 @@ func locksForWrite(t *sqlparser.TableAndLockType) bool {
 
 func isLocal(lock *sqlparser.LockTables) bool {
 	return !slices.ContainsFunc(lock.Tables, func(t *sqlparser.TableAndLockType) bool { return t.Lock != sqlparser.LockReadLocal })
-}
-
-// holdsOthersOff is false for the READ LOCAL of a dump tool. That reads only on its own connection, so it cannot
-// tell its snapshot from a lock, which would stop the database for the length of the dump.
-func (l *lockHost) holdsOthersOff(lock *sqlparser.LockTables) bool {
-	return !l.dumping() || !isLocal(lock)
 }
 
 func lockError(err error, table string) error {

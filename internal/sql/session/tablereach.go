@@ -21,12 +21,6 @@ type reach struct {
 	db     *storage.Database
 	parser *planner.Parser
 	claims *tablelock.Claims
-	called map[routineName]bool
-}
-
-type routineName struct {
-	of   parse.Object
-	name string
 }
 
 // table takes any name: that of a view, of a common table expression, or of nothing.
@@ -53,11 +47,9 @@ func (r reach) table(name string, mode tablelock.Mode) error {
 }
 
 func (r reach) routine(of parse.Object, name string) error {
-	key := routineName{of, catalog.Fold(name)}
-	if r.called[key] {
+	if !r.claims.Imply(storage.RoutineClaim(of, name)) {
 		return nil
 	}
-	r.called[key] = true
 	stored, err := r.db.Routine(r.ctx, of, name)
 	if stored == nil {
 		return err

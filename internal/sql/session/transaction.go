@@ -22,8 +22,6 @@ import (
 // one around the running statement.
 type transaction struct {
 	mode txnmode.Mode
-	// sharesRows says that a read-only transaction has asked for locks, which one that only reads a snapshot cannot take.
-	sharesRows bool
 	// showedProvisional says that a reply has not waited for the commits that it showed.
 	showedProvisional bool
 	// withheld says that a reply is being held, and what it shows is not yet confirmed.
@@ -50,8 +48,6 @@ type transaction struct {
 
 	log replayLog
 }
-
-func (tx *transaction) onSnapshot() bool { return tx.mode.OnSnapshot() && !tx.sharesRows }
 
 // dbTxn is a transaction on one database.
 type dbTxn struct {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -92,7 +93,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 	i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d })
 	if i < 0 {
-		if tx.onSnapshot() || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
+		if tx.mode.OnSnapshot() || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
 			if err := tx.awaitPending(); err != nil {
 				return nil, err
 			}
@@ -117,7 +118,7 @@ func (tx *txnManager) advise(t *dbTxn) {
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	tx.lastOpened = d
 	var policy hotrows.Policy
-	if tx.mode.Open() && !tx.onSnapshot() {
+	if tx.mode.Open() && !tx.mode.OnSnapshot() {
 		policy = tx.hotRows.on(d)
 	}
 	restarts := 0
@@ -126,7 +127,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	}
 	t := d.Manager().Begin(txn.Options{
 		Restarts:     restarts,
-		ReadOnly:     tx.onSnapshot(),
+		ReadOnly:     tx.mode.OnSnapshot(),
 		Dated:        tx.dumping() && tx.mode == txnmode.Snapshot,
 		Backdating:   tx.backdating(d),
 		OneShot:      !tx.mode.Open(),
@@ -135,6 +136,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		LockedReads:  policy.Provisional == hotrows.LockedReads,
 		Extrapolate:  row.Extrapolate,
 		KeepsLocks:   tx.vars.KeepLocks,
+		GivesWay:     policy.Pipelined,
 		Client:       tx.hotRows.shedClient(),
 		LockTimeout:  tx.lockTimeout(),
 		StoreTimeout: tx.vars.StoreTimeout,
@@ -148,7 +150,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 
 		ImplicitLockBytes: tx.engine.workMemory.Bytes() / implicitLocksInWorkBytes,
 	})
-	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.askedAt.IsZero() && tx.onSnapshot(), tableReleases: d.TableLocks.Releases()}
+	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.askedAt.IsZero() && tx.mode.OnSnapshot(), tableReleases: d.TableLocks.Releases()}
 }
 
 // backdating allows for the message from the client's node, whose time on the way makes askedAt late. A tool that aligns
@@ -168,36 +170,31 @@ func (tx *txnManager) onlyReads() bool {
 	return tx.mode.SaidReadOnly() || tx.mode == txnmode.Reading
 }
 
-// admitSharer has a READ ONLY transaction upgraded before a query that locks rows.
-func (tx *txnManager) admitSharer(d *storage.Database, q *planner.Query) error {
-	if st := tx.run.statement; !tx.onlyReads() || tx.sharesRows || !q.CallsLocker() && (st.Kind == parse.Read && !tx.run.midStatement() || !st.Is(parse.Locks)) {
+// admitSharer lets a READ ONLY transaction take locks, before a query that does.
+func (tx *txnManager) admitSharer(ctx context.Context, d *storage.Database, q *planner.Query) error {
+	if !tx.onlyReads() || !q.CallsLocker() && !cmp.Or(tx.run.step, tx.run.statement).Is(parse.Locks) {
 		return nil
-	} else if err := tx.needOwner(d, "FOR SHARE"); err != nil {
+	} else if err := tx.needOwner(d, "FOR SHARE"); err != nil || tx.main == nil {
 		return err
-	} else if tx.main != nil && tx.replayable() {
-		return tx.run.fail(errMustUpgrade)
-	} else if tx.main != nil {
-		return sqlerr.Unsupported.New("This READ ONLY transaction has read rows and cannot be replayed, so it cannot lock any; begin it without READ ONLY")
 	}
-	tx.sharesRows = true
-	if i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d }); i >= 0 { // it has read only the schema, for the plan
-		tx.auxiliary[i].Abort()
-		tx.auxiliary[i] = tx.beginOn(d)
-	}
-	return nil
+	return tx.main.AllowLocks(ctx, tx.main.keepsSnapshot)
 }
 
-// upgrade empties a transaction that has only read a snapshot, and makes it one that may lock rows of the same database and, unless it is read-only, write them.
-func (tx *txnManager) upgrade() {
-	if tx.onlyReads() {
-		tx.sharesRows = true
-	} else {
+// admit performs the action that txnmode asks for before a statement.
+func (tx *txnManager) admit(action txnmode.Action) error {
+	switch action {
+	case txnmode.RefuseWrite:
+		return txn.ErrReadOnly
+	case txnmode.Upgrade:
 		tx.mode = txnmode.Explicit
+		for t := range tx.all {
+			t.keepsSnapshot = false
+			if err := t.AllowWrites(tx.process.Context()); err != nil {
+				return err
+			}
+		}
 	}
-	if snapshot := tx.main; snapshot != nil {
-		snapshot.Abort()
-		tx.main = tx.beginOn(snapshot.database)
-	}
+	return nil
 }
 
 // lockTimeout returns how long the running statement may wait for a lock. A change of
@@ -318,18 +315,21 @@ func (tx *txnManager) replayable() bool {
 }
 
 // forbidReplay comes before the running statement does something that no rollback can reach and no replay can repeat.
-func (tx *txnManager) forbidReplay() error {
+func (tx *txnManager) forbidReplay() error { return tx.prepareEffect(rerun.Irreversible) }
+
+// prepareEffect comes before the running statement has an effect outside its transaction, which no later replay can repeat.
+func (tx *txnManager) prepareEffect(effect rerun.Effects) error {
 	switch run := tx.run; {
 	case run.replaying:
 		return run.fail(errDiverged)
-	case tx.mode == txnmode.Snapshot && run.depth > 0: // afterwards it would be too late
-		return run.fail(errMustUpgrade)
 	case tx.main != nil && tx.main.CountsOnReplay() && tx.replayable():
 		tx.replayFailed = true // so that a procedure's next transaction queues too
 		return run.fail(errMustQueue)
 	}
-	tx.run.Add(rerun.Irreversible)
-	tx.run.retry, tx.run.onlyTookLocks = nil, false
+	tx.run.Add(effect)
+	if effect == rerun.Irreversible {
+		tx.run.retry = nil
+	}
 	tx.waits.admission.Spare()
 	if tx.main != nil {
 		tx.advise(tx.main)

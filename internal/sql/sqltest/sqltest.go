@@ -73,7 +73,7 @@ func newEnginePair(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Host) 
 	t.Helper()
 	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
 	owner = newEngine(t, wrap(host), cache, session.Cluster{Peers: far, Limits: forward.Limits{Sessions: 1000, RequestBytes: 64 << 20}})
-	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near}), owner, host
+	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near, Locate: func(base.DatabaseID) rpc.ID { return far.Self() }}), owner, host
 }
 
 // Absent is a host whose databases are all on another node.

@@ -161,7 +161,9 @@ func (t *Table) Rename(ctx *sql.Context, name string) error {
 
 // SetView stores a view under a name that no table has, or drops the one there if v is nil.
 func (d *Database) SetView(ctx *sql.Context, name string, v *catalog.View) error {
-	if err := d.editEntry(ctx, name, func(e *catalog.Entry) { e.View = v }); err != nil {
+	if err := d.UseForWrite(ctx, name); err != nil {
+		return err
+	} else if err := d.editEntry(ctx, name, func(e *catalog.Entry) { e.View = v }); err != nil {
 		return err
 	}
 	tx, err := d.txn(ctx)

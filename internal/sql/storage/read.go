@@ -138,8 +138,11 @@ func (ix *index) isOneKey(ranges []plan.Range) bool {
 }
 
 func (r *reader) read(env *expr.Env, yield func() error) error {
-	t := r.table
-	tx, err := t.open(env.Ctx, tablelock.Read)
+	t, use := r.table, tablelock.Read
+	if r.access.Explicit && r.access.Mode == txn.Update {
+		use = tablelock.Write
+	}
+	tx, err := t.open(env.Ctx, use)
 	if err != nil {
 		return err
 	}

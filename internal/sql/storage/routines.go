@@ -26,7 +26,9 @@ func (d *Database) Routine(ctx *sql.Context, of parse.Object, name string) (*cat
 
 // SetRoutine stores a procedure or a function, or drops it if r is nil.
 func (d *Database) SetRoutine(ctx *sql.Context, of parse.Object, name string, r *catalog.Routine) error {
-	if r == nil {
+	if err := d.UseForWrite(ctx, RoutineClaim(of, name).Table); err != nil {
+		return err
+	} else if r == nil {
 		return d.write(ctx, routineKey(of, name), nil, catalog.RoutineVersionKey)
 	}
 	return d.write(ctx, routineKey(of, name), r, catalog.RoutineVersionKey)

@@ -1,17 +1,24 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/tablelock"
 )
 
 // UseForWrite waits for any LOCK TABLES on a table. It is for a statement that changes the table without opening it.
 func (d *Database) UseForWrite(ctx *sql.Context, table string) error {
 	return session(ctx).UseTable(ctx, d, tablelock.Claim{Table: catalog.Fold(table), Mode: tablelock.Write})
+}
+
+// RoutineClaim returns what LOCK TABLES takes on a routine that it reaches. No table's name has a zero byte.
+func RoutineClaim(of parse.Object, name string) tablelock.Claim {
+	return tablelock.Claim{Table: catalog.Fold(fmt.Sprint(of, "\x00", name))}
 }
 
 // UseForRename waits for any LOCK TABLES on either name. If the session has itself locked the table, that lock follows it.

@@ -157,6 +157,23 @@ func (m *Manager) blockersOfLockLocked(l *Lock) (blockers []lock.Label) {
 	return blockers
 }
 
+// Locked reports whether any lock is held or awaited.
+func (m *Manager) Locked() bool { return m.anyLocks.Load() }
+
+// AwaitUnlocked waits until no lock is held but own, which may be nil.
+func (m *Manager) AwaitUnlocked(ctx context.Context, own *Lock, w Waiter) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.awaitLocked(ctx, w, func() (blockers []lock.Label) {
+		for _, l := range m.locks {
+			if l.granted && l != own {
+				blockers = append(blockers, l.session)
+			}
+		}
+		return blockers
+	})
+}
+
 // Rename extends a Write lock on a table to its new name. The caller must have a Write use of both, so the lock is its own.
 func (m *Manager) Rename(from, to string) {
 	m.mu.Lock()

@@ -128,7 +128,7 @@ const (
 	RollBackOpen
 	// DropSavepoints is all that a commit or a rollback does to a transaction that outlasts them.
 	DropSavepoints
-	// Upgrade replays the transaction as one that may write.
+	// Upgrade makes the transaction one that may write.
 	Upgrade
 	// RefuseWrite fails the statement, as the transaction is read-only.
 	RefuseWrite

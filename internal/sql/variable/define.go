@@ -140,12 +140,10 @@ var Define = sync.OnceFunc(func() {
 	// Journal: journal/optimiser.md has the passes, and journal/fuzzing-the-planner.md the comparison.
 	define(skipPassesVariable, true, types.NewSystemStringType(skipPassesVariable), "")
 	define(durableReadsVariable, true, types.NewSystemEnumType(durableReadsVariable, DurableReadsOff, DurableReadsOn, DurableReadsAuto), DurableReadsAuto)
-	// Gain: FOR UPDATE stays a mutex while the transaction waits to upload a large value, as in MySQL. Neither the gain
-	// nor the cost of this setting alone was measured.
-	// Off because everybody who wants the row then waits for the upload. That was one of three causes of 30 s waits on a
-	// full link of 300 Mbit/s, in an earlier build. It also keeps the session out of pipelining.
+	// Gain: a large packet waits for memory instead of getting 1041, while others queue for its transaction's rows. Not measured.
+	// Off because those others may hold the memory, and because it keeps the session out of pipelining.
 	// Turn it on in a session that writes large values while its locks guard work outside the database.
-	// Journal: journal/full-link.md, under "Rows", says why locks are given up; docs/sessions.md has the setting.
+	// Journal: journal/full-link.md, under "Rows".
 	define(keepLocksVariable, true, types.NewSystemBoolType(keepLocksVariable), int8(0))
 	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, PipelineOff, PipelineOn, PipelineInherit), PipelineInherit)
 	define(ReadFromVariable, true, types.NewSystemEnumType(ReadFromVariable, ReadFromOwner, ReadFromReplica, ReadFromAccount), ReadFromAccount)

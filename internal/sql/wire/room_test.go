@@ -45,7 +45,7 @@ func TestAClientIsToldThatItsLockWasGivenUp(t *testing.T) {
 			r.listen(wire.Config{Engine: r.engine})
 			r.dial("root@/").must("create database d")
 			other := r.dial("root@/d").must("create table t (id int primary key, image longblob)", "insert into t values (1, null)")
-			holder := r.dial("root@/d")
+			holder := r.dial("root@/d").must("set varve_pipeline_hot_rows = on")
 			id := strings.Trim(holder.run("select connection_id()"), "()")
 
 			const lock = "select id from t where id = 1 for update"
@@ -66,7 +66,7 @@ func TestAClientIsToldThatItsLockWasGivenUp(t *testing.T) {
 	}
 }
 
-func TestAClientMayKeepItsLockThroughAnUpload(t *testing.T) {
+func TestAClientKeepsItsLockThroughAnUpload(t *testing.T) {
 	t.Parallel()
 	bucket := stuckUploads{simstore.NewMemory(), make(chan struct{})}
 	r := &rig{t: t}
@@ -74,7 +74,7 @@ func TestAClientMayKeepItsLockThroughAnUpload(t *testing.T) {
 	r.listen(wire.Config{Engine: r.engine})
 	r.dial("root@/").must("create database d")
 	other := r.dial("root@/d").must("create table t (id int primary key, image longblob)", "insert into t values (1, null)")
-	holder := r.dial("root@/d").must("set varve_keep_locks_during_uploads = 1")
+	holder := r.dial("root@/d")
 
 	const lock = "select id from t where id = 1 for update"
 	holder.must("begin", lock, "insert into t values (2, repeat('a', 100000))")

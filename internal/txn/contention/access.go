@@ -7,8 +7,7 @@ import "github.com/varvedb/varve/internal/txn/lock"
 type Access struct {
 	Mode Mode
 	Wait Wait
-	// Explicit is for a lock that the client asked for. It is never taken away, unless Options.Pipelined,
-	// but the transaction may give it up and restart rather than hold it through an upload: see giveway.go.
+	// Explicit is for a lock that the client asked for. It is never taken away, unless Options.Pipelined or Options.GivesWay.
 	Explicit bool
 	// Gap says that a SkipLocked access has found no key in its span. So any key that is locked there is being
 	// inserted, and the access may make that insert wait: see lock/postpone.go.

@@ -15,10 +15,10 @@ import (
 
 // A transaction with a large value may have to wait for a resource: memory, or the
 // link to the store. Its implicit locks can be taken meanwhile, as in any stall. A
-// Lock that the client asked for cannot, so if others queue for one of those the
+// lock that the client asked for cannot. With Options.GivesWay, if others queue for one of those the
 // transaction gives way, as the loser of a deadlock does: it lets go of all its locks,
-// finishes waiting, and is restarted. Between statements there is nothing to restart
-// it for, so there the wait fails instead. Options.KeepsLocks turns this off.
+// finishes waiting, and is restarted. A wait for memory between statements fails instead,
+// with the locks still held, unless Options.KeepsLocks.
 
 const (
 	// A queue of minCrowd ends the wait at once. So does a single waiter after giveWayTimeout,
@@ -63,12 +63,12 @@ type resourceWait struct {
 }
 
 // awaitResource calls wait, whose stalls must not overlap, and passes them on to next.
-func (s *Scheduler) awaitResource(ctx context.Context, ignoresCrowds bool, next base.StallObserver, wait func(context.Context) error) error {
+func (s *Scheduler) awaitResource(ctx context.Context, yields, ignoresCrowds bool, next base.StallObserver, wait func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// One whose last replay failed may never get through unless it keeps its locks.
 	w := &resourceWait{shared: s.shared, ignoresCrowds: ignoresCrowds || s.opts.Wary, next: next, cancel: cancel}
-	if !s.nonPreemptible.Load() && !s.opts.KeepsLocks {
+	if !s.nonPreemptible.Load() && yields {
 		w.spans = s.explicit
 	}
 	err := wait(base.WithStallObserver(ctx, w))
@@ -82,12 +82,12 @@ func (s *Scheduler) awaitResource(ctx context.Context, ignoresCrowds bool, next 
 // again. The transaction must then restart, so as to take the locks back in their proper
 // order, or end. If it ends, the client's retry will find the uploads spare.
 func (s *Scheduler) AwaitOrGiveWay(ctx context.Context, ignoresCrowds bool, stalls base.StallObserver, wait func(context.Context) error) (gaveWay bool, _ error) {
-	err := s.awaitResource(ctx, ignoresCrowds, stalls, wait)
+	err := s.awaitResource(ctx, s.opts.GivesWay, ignoresCrowds, stalls, wait)
 	if err != ErrHoldingUp {
 		return false, err
 	}
 	s.ReleaseLocks()
-	return true, s.awaitResource(ctx, ignoresCrowds, stalls, wait)
+	return true, s.awaitResource(ctx, false, ignoresCrowds, stalls, wait)
 }
 
 // AwaitMemory calls wait, which gets memory for the transaction's next statement
@@ -96,7 +96,7 @@ func (s *Scheduler) AwaitMemory(ctx context.Context, wait func(context.Context) 
 	if s.locks == nil || s.nonPreemptible.Load() {
 		return wait(ctx)
 	}
-	return s.awaitResource(ctx, false, revocable{s.locks}, wait)
+	return s.awaitResource(ctx, !s.opts.KeepsLocks, false, revocable{s.locks}, wait)
 }
 
 // revocable lets a transaction's implicit locks be taken during a stall.

@@ -46,7 +46,7 @@ var ErrConflict = errors.New("conflict with a concurrent transaction")
 
 // Transaction is all that a Scheduler knows of the transaction that it schedules. It has only questions.
 type Transaction interface {
-	// Valid validates the read set, and reports whether all that has been read is still true.
+	// Valid validates the read set, and reports whether all that has been read is still true, or need not be.
 	Valid() bool
 	// Conflict returns a read that is already known to have changed, if there is one.
 	Conflict() (kv.Span, bool)
@@ -72,7 +72,7 @@ type SchemaID any
 // Options are those of txn.Options that bear on scheduling. They are described there.
 // For those that are off by default, see txn.Options.
 type Options struct {
-	ReadOnly, OneShot, Wary, KeepsLocks, Pipelined, LockedReads bool
+	ReadOnly, OneShot, Wary, GivesWay, KeepsLocks, Pipelined, LockedReads bool
 
 	Restarts    int
 	Extrapolate Extrapolator
