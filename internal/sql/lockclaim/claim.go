@@ -11,6 +11,8 @@ package lockclaim
 
 import (
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/txn/lock"
@@ -54,4 +56,14 @@ type claim struct {
 	Party Party
 	// Delegation says that it is for every name in one database: see delegation.go.
 	Delegation bool `json:",omitempty"`
+}
+
+func (c *claim) key() string { return Fold(string(c.Lock)) }
+
+// Fold returns the spelling by which names are compared. As in MySQL, case makes no difference.
+func Fold(lock string) string {
+	if !utf8.ValidString(lock) {
+		return lock
+	}
+	return strings.ToLower(lock)
 }

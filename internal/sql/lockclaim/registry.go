@@ -183,7 +183,7 @@ func (r *registry) end(ids ...uint64) {
 // The rest need the mutex.
 
 func (r *registry) rivals(c claim) (found []*entry) {
-	for _, other := range r.held[string(c.Lock)] {
+	for _, other := range r.held[c.key()] {
 		if other.Scope.overlaps(c.Scope) && !other.Party.actsFor(c.Party) {
 			found = append(found, other)
 		}
@@ -235,7 +235,7 @@ func (r *registry) grant(e *entry) bool {
 	if e.Delegation {
 		r.delegations[e.ID] = e
 	} else {
-		r.held[string(e.Lock)] = append(r.held[string(e.Lock)], e)
+		r.held[e.key()] = append(r.held[e.key()], e)
 	}
 	if r.holders != nil {
 		r.holders.AddHolder()
@@ -247,7 +247,7 @@ func (r *registry) remove(e *entry) {
 	delete(r.byID, e.ID)
 	delete(r.delegations, e.ID)
 	unlist(r.waits, e.Party.Label.Connection(), e)
-	unlist(r.held, string(e.Lock), e)
+	unlist(r.held, e.key(), e)
 	close(e.ended)
 	if e.expiry != nil {
 		e.expiry.Stop()

@@ -59,8 +59,8 @@ func (l *Set) scope() lockclaim.Scope {
 	return scope
 }
 
-func (l *Set) wish(name namedlock.Name, home *txn.Manager) lockclaim.Wish {
-	wish := lockclaim.Wish{Lock: name.Lock, Scope: l.scope(), Session: l.cfg.Process.Label, Patience: l.cfg.Vars.StoreTimeout, Lost: l.cfg.Process.Kill}
+func (l *Set) wish(name namedlock.Name, spelling string, home *txn.Manager) lockclaim.Wish {
+	wish := lockclaim.Wish{Lock: spelling, Scope: l.scope(), Session: l.cfg.Process.Label, Patience: l.cfg.Vars.StoreTimeout, Lost: l.cfg.Process.Kill}
 	if name.Database != "" && slices.Contains(wish.Scope.Databases, name.Database) {
 		wish.HomeClosed = home.DB().Done()
 	}
@@ -68,10 +68,10 @@ func (l *Set) wish(name namedlock.Name, home *txn.Manager) lockclaim.Wish {
 }
 
 // rival returns another connection that has a claim on the name, or nil.
-func (l *Set) rival(ctx context.Context, name namedlock.Name, home *txn.Manager) (any, error) {
+func (l *Set) rival(ctx context.Context, wish lockclaim.Wish) (any, error) {
 	l.cfg.StoreWaits.StallBegan()
 	defer l.cfg.StoreWaits.StallEnded()
-	connection, held, err := l.node.claims.Holder(ctx, l.wish(name, home))
+	connection, held, err := l.node.claims.Holder(ctx, wish)
 	if !held {
 		return nil, err
 	}
@@ -80,7 +80,8 @@ func (l *Set) rival(ctx context.Context, name namedlock.Name, home *txn.Manager)
 
 // acquire takes a name's claim, and then its lock. It returns false if it times out, and waits for ever if seconds is negative.
 // d is the database whose rows or tables the session has, or nil.
-func (l *Set) acquire(ctx context.Context, name namedlock.Name, home *txn.Manager, seconds float64, d *storage.Database) (bool, error) {
+func (l *Set) acquire(ctx context.Context, name namedlock.Name, home *txn.Manager, args arguments, d *storage.Database) (bool, error) {
+	seconds := args.seconds
 	if seconds < 0 || seconds > math.MaxInt32 {
 		seconds = math.MaxInt32
 	}
@@ -88,7 +89,7 @@ func (l *Set) acquire(ctx context.Context, name namedlock.Name, home *txn.Manage
 	if l.named.Times(name) > 0 {
 		return l.named.Acquire(ctx, name, nil, deadline, nil)
 	}
-	wish := l.wish(name, home)
+	wish := l.wish(name, args.spelling, home)
 	var rows *txn.Manager
 	if d != nil {
 		rows, wish.Probe = d.Manager(), l.probe(d)

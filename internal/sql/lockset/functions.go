@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/lockclaim"
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -25,16 +26,16 @@ const maxGlobalLocks = 1024
 var lockFunctions = []lockFunction{
 	{"get_lock", 2, types.Int8, (*Set).getLock},
 	{"release_lock", 1, types.Int8, (*Set).releaseLock},
-	{"is_free_lock", 1, types.Int8, func(l *Set, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
-		if owner, err := l.owner(ctx, name); owner != nil || err != nil {
+	{"is_free_lock", 1, types.Int8, func(l *Set, ctx *sql.Context, name namedlock.Name, args arguments) (any, error) {
+		if owner, err := l.owner(ctx, name, args.spelling); owner != nil || err != nil {
 			return int8(0), err
 		}
 		return int8(1), nil
 	}},
-	{"is_used_lock", 1, types.Uint32, func(l *Set, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
-		return l.owner(ctx, name)
+	{"is_used_lock", 1, types.Uint32, func(l *Set, ctx *sql.Context, name namedlock.Name, args arguments) (any, error) {
+		return l.owner(ctx, name, args.spelling)
 	}},
-	{"release_all_locks", 0, types.Int32, func(l *Set, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+	{"release_all_locks", 0, types.Int32, func(l *Set, ctx *sql.Context, name namedlock.Name, _ arguments) (any, error) {
 		if err := l.prepareRelease(ctx, name, false); err != nil {
 			return nil, err
 		}
@@ -58,7 +59,12 @@ type lockFunction struct {
 	name   string
 	args   int
 	result sql.Type
-	eval   func(l *Set, ctx *sql.Context, name namedlock.Name, seconds float64) (any, error)
+	eval   func(l *Set, ctx *sql.Context, name namedlock.Name, args arguments) (any, error)
+}
+
+type arguments struct {
+	spelling string // of the name, which a claim keeps, since an arbiter of release 0.3.0 does not fold it
+	seconds  float64
 }
 
 func (f lockFunction) call(a *expr.Arguments) any {
@@ -67,24 +73,24 @@ func (f lockFunction) call(a *expr.Arguments) any {
 	if l.Borrowed { // in stored code, which the router cannot see
 		return a.Fail(ErrHeld)
 	}
-	name, seconds := namedlock.Name{}, 0.0
-	if database := ctx.GetCurrentDatabase(); privilege.IsStored(database) {
-		name.Database = system.Fold(database)
+	database, args := "", arguments{}
+	if current := ctx.GetCurrentDatabase(); privilege.IsStored(current) {
+		database = system.Fold(current)
 	}
 	if a.Len() > 0 {
-		name.Lock = a.Text(0)
+		args.spelling = a.Text(0)
 	}
 	if a.Len() > 1 {
-		seconds = a.Float(1)
+		args.seconds = a.Float(1)
 	}
-	if len(name.Lock) > namedlock.MaxNameBytes {
-		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.Lock))
+	if len(args.spelling) > namedlock.MaxNameBytes {
+		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", args.spelling))
 	}
-	name = l.nameIn(name.Database, strings.Clone(name.Lock)) // it may have been cut from a long string
+	args.spelling = strings.Clone(args.spelling) // it may have been cut from a long string
 	if f.name != "get_lock" {
 		l.releaseSpare()
 	}
-	v, err := f.eval(l, ctx, name, seconds)
+	v, err := f.eval(l, ctx, l.nameIn(database, lockclaim.Fold(args.spelling)), args)
 	if err != nil {
 		return a.Fail(err)
 	}
@@ -149,7 +155,7 @@ func (l *Set) confirmLease(ctx context.Context, home *txn.Manager) error {
 	return l.awaitStore(ctx, func(ctx context.Context) error { return home.DB().Confirm(ctx, 0) })
 }
 
-func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (any, error) {
+func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, args arguments) (any, error) {
 	if name.Database == "" && len(l.global) >= maxGlobalLocks {
 		return nil, sqlerr.TooLarge.New("A session can take at most %d named locks with no current database", maxGlobalLocks)
 	}
@@ -162,7 +168,7 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 		return nil, err
 	}
 	_, d := l.cfg.Host.Main()
-	acquired, err := l.acquire(ctx, name, home, seconds, cmp.Or(d, l.tablesIn))
+	acquired, err := l.acquire(ctx, name, home, args, cmp.Or(d, l.tablesIn))
 	if err != nil {
 		return nil, err
 	}
@@ -222,10 +228,10 @@ func (l *Set) noteGrant(name namedlock.Name, home *txn.Manager) {
 	}
 }
 
-func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, args arguments) (any, error) {
 	own, held := l.findOwn(name)
 	if !held {
-		owner, err := l.owner(ctx, name)
+		owner, err := l.owner(ctx, name, args.spelling)
 		if owner == nil {
 			return nil, err
 		}
@@ -251,7 +257,7 @@ func (l *Set) releaseOnce(own namedlock.Name) {
 }
 
 // owner returns the connection that holds a lock, or nil.
-func (l *Set) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ error) {
+func (l *Set) owner(ctx *sql.Context, name namedlock.Name, spelling string) (connection any, _ error) {
 	home, err := l.findHome(ctx, name)
 	if err == nil {
 		_, err = l.cfg.Host.Prepare(true)
@@ -269,7 +275,7 @@ func (l *Set) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ er
 		return err
 	})
 	if err == nil && connection == nil {
-		connection, err = l.rival(ctx, name, home)
+		connection, err = l.rival(ctx, l.wish(name, spelling, home))
 	}
 	if err != nil {
 		return nil, err

@@ -100,6 +100,9 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 	b.tx.mode = txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && b.tx.defaultReadOnly(), begin.Snapshot && !b.run.midStatement())
 	if !begin.Snapshot {
 		return nil
+	} else if b.tx.asksReadCommitted() && !b.dumping() && b.feedDatabase() == "" { // their snapshots go with a position
+		ctx.Warn(138, "WITH CONSISTENT SNAPSHOT was ignored, as the transaction asks for READ COMMITTED")
+		return nil
 	}
 	if err := b.takeSnapshot(ctx); err != nil {
 		b.tx.abort()
