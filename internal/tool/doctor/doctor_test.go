@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
@@ -133,6 +134,30 @@ func TestOnlyAnUnsafeStoreIsSaidToLoseData(t *testing.T) {
 	for want, report := range map[string]Report{"ran out of time": slow, "would lose data": unsafe} {
 		if last := report.Checks[len(report.Checks)-1]; last.Name != "atomic create" || !strings.Contains(last.Advice, want) {
 			t.Errorf("want %q: %+v", want, last)
+		}
+	}
+}
+
+// sluggish is a sound bucket on which the requests that are timed take longer together than a check may.
+type sluggish struct{ objstore.Bucket }
+
+func (b sluggish) Create(ctx context.Context, name string, data []byte) error {
+	if len(data) == smallBytes {
+		if err := clock.Sleep(ctx, 2500*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return b.Bucket.Create(ctx, name, data)
+}
+
+func TestRequestsThatTheTimeLimitEndsHaveNotFailed(t *testing.T) {
+	report, _, err := examine(t, simstore.Faults{}, func(b objstore.Bucket) objstore.Bucket { return sluggish{b} })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, check := range report.Checks {
+		if strings.Contains(check.Detail, "failed") || check.Name == "small writes" && !strings.Contains(check.Detail, "--timeout") {
+			t.Errorf("%s: %s", check.Name, check.Detail)
 		}
 	}
 }

@@ -26,9 +26,11 @@ const (
 
 // timeEach sends single requests, with no retry or hedge, since it is the store
 // that is being measured. It returns the times of those that worked, sorted.
+// A request that ctx ends has not failed: a slow store merely gives fewer samples.
 func timeEach(ctx context.Context, names []string, send func(ctx context.Context, name string) error) (times []time.Duration, _ string, _ error) {
 	var mu sync.Mutex
 	var failure error
+	failed := 0
 	var senders errgroup.Group
 	senders.SetLimit(parallel)
 	for _, name := range names {
@@ -40,21 +42,25 @@ func timeEach(ctx context.Context, names []string, send func(ctx context.Context
 			defer mu.Unlock()
 			if err == nil {
 				times = append(times, took)
-			} else {
-				failure = err
+			} else if ctx.Err() == nil {
+				failure, failed = err, failed+1
 			}
 			return nil
 		})
 	}
 	senders.Wait()
-	failed := len(names) - len(times)
-	if failed > len(names)/2 {
-		return nil, "", fmt.Errorf("%d of %d requests failed, such as: %w", failed, len(names), failure)
+	if failed > len(times) {
+		return nil, "", fmt.Errorf("%d of %d requests failed, such as: %w", failed, failed+len(times), failure)
+	} else if len(times) == 0 {
+		return nil, "", fmt.Errorf("no request was answered: %w", ctx.Err())
 	}
 	slices.Sort(times)
 	summary := fmt.Sprintf("p50 %.0f ms, p99 %.0f ms, of %d", quantileMillis(times, 0.5), quantileMillis(times, 0.99), len(times))
 	if failed > 0 {
 		summary += fmt.Sprintf("; %d more failed, which a node would retry", failed)
+	}
+	if left := len(names) - len(times) - failed; left > 0 {
+		summary += fmt.Sprintf("; --timeout left no time for %d more", left)
 	}
 	return times, summary, nil
 }
