@@ -6,4 +6,4 @@ A page in answer to a GET looked like a corrupt object, and a proxy's 404 like a
 One filter under the library now looks at every success and every 404, and turns a reply that cannot be the store's into an unknown outcome.
 The test is `objstore/s3` TestAProxysOwnPageSaysNothing.
 
-The cost is that a GET's reply needs an `ETag` or a request id. An empty 404, and an empty 200 for a delete, are still believed, since a sound store or gateway may send them.
+The cost is that a GET's reply needs an `ETag` or a request id. [Empty replies](a-proxys-empty-404-was-believed.md) came later.

@@ -1,9 +1,9 @@
 package gcs
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -51,11 +51,16 @@ func classifyOfObject(err error) error {
 	return classify(err)
 }
 
+// missingNotice matches the API's error document, and the line of text that a download gets instead.
+var missingNotice = regexp.MustCompile(`(?s)^\{\s*"error":\s*\{.*"code":\s*404|No such object|bucket does not exist`)
+
 // checkReply fails a success or a 404 that cannot be the store's.
-func checkReply(req *http.Request, resp *http.Response) error {
+func (b *bucket) checkReply(req *http.Request, resp *http.Response) error {
 	switch {
-	case resp.StatusCode == http.StatusNotFound: // JSON, or for a download a line of text, but never a web page
-		return remote.CheckBody(resp, func(body []byte) bool { return !bytes.HasPrefix(body, []byte("<")) })
+	case resp.StatusCode == http.StatusNotFound:
+		return remote.CheckBody(resp, func(body []byte) bool {
+			return missingNotice.Match(body) || (b.emulated || resp.Header.Get("X-Guploader-Uploadid") != "") && string(body) == "Not Found"
+		})
 	case resp.StatusCode == http.StatusAccepted:
 		return remote.ErrOnlyAccepted
 	case req.Method == http.MethodDelete:

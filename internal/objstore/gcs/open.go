@@ -56,7 +56,7 @@ func (b *bucket) set(key, value string) error {
 
 func (b *bucket) connect(ctx context.Context, endpoint string, authenticate bool) (objstore.Bucket, error) {
 	client, err := httptransport.NewClient(&httptransport.Options{
-		BaseRoundTripper:      remote.NewSender(http.DefaultTransport, checkReply),
+		BaseRoundTripper:      remote.NewSender(http.DefaultTransport, b.checkReply),
 		DetectOpts:            &credentials.DetectOptions{Scopes: []string{storage.DevstorageReadWriteScope}},
 		DisableAuthentication: !authenticate,
 		DisableTelemetry:      true,
@@ -68,7 +68,7 @@ func (b *bucket) connect(ctx context.Context, endpoint string, authenticate bool
 	if err != nil {
 		return nil, err
 	}
-	b.endpoint, b.objects = endpoint, service.Objects
+	b.endpoint, b.objects, b.emulated = endpoint, service.Objects, !authenticate
 	return b, nil
 }
 

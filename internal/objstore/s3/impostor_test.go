@@ -18,6 +18,9 @@ func TestAProxysOwnPageSaysNothing(t *testing.T) {
 		{200, "application/json", "", `{"status": "maintenance"}`},
 		{202, "", "", ""},
 		{404, "text/html", "", "<html><body>No such site</body></html>"},
+		{404, "", "", ""},
+		{200, "", "", ""},
+		{404, "application/xml", "", "<Error><Code>NoRoute</Code></Error>"},
 	} {
 		b := serve(t, "", func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", c.kind)

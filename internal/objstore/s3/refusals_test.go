@@ -25,6 +25,8 @@ func TestOnlyTheFailedNamesOfADeleteAreSentAgain(t *testing.T) {
 			sent <- body.Keys
 			if len(sent) == 1 {
 				fmt.Fprintf(w, "<DeleteResult><Error><Key>%s</Key><Code>SlowDown</Code></Error></DeleteResult>", failedKey)
+			} else {
+				fmt.Fprint(w, "<DeleteResult/>")
 			}
 		})
 		names := []string{"a", "b", "c"}

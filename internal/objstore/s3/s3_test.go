@@ -235,7 +235,7 @@ func TestBadReplies(t *testing.T) {
 func TestClockSkew(t *testing.T) {
 	c := objstore.NewClient(serve(t, "", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Date", time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat))
-		w.WriteHeader(http.StatusNotFound)
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	}), objstore.Config{})
 	if c.Clock().Status().State != clock.Unchecked {
 		t.Error("the skew is known before any reply")

@@ -105,7 +105,8 @@ func TestAProxysOwnPageSaysNothing(t *testing.T) {
 	for _, c := range []struct {
 		status int
 		body   string
-	}{{200, "<html>Back soon</html>"}, {200, `{"status": "maintenance"}`}, {201, "{}"}, {202, ""}, {404, "<html>No such site</html>"}} {
+	}{{200, "<html>Back soon</html>"}, {200, `{"status": "maintenance"}`}, {201, "{}"}, {202, ""}, {404, "<html>No such site</html>"},
+		{404, ""}, {404, "404 page not found"}, {404, "default backend - 404"}, {404, `{"message": "no Route matched with those values"}`}} {
 		for _, url := range []string{gs, azblob} {
 			b := mock(t, url, func(w http.ResponseWriter, r *http.Request) {
 				w.WriteHeader(c.status)
