@@ -73,6 +73,7 @@ type Directory struct {
 	changed   chan struct{}
 	announced chan struct{}
 	full      chan struct{} // see noteFull
+	faults    endpointFaults
 
 	stop context.CancelFunc
 	done chan struct{}
@@ -99,6 +100,7 @@ func Join(ctx context.Context, cfg Config, self placement.Node, log *slog.Logger
 		cfg: cfg, log: log, self: self, listed: self, view: placement.NewView(), advanced: make(chan struct{}),
 		changed: make(chan struct{}, 1), announced: make(chan struct{}, 1), full: make(chan struct{}, 1), done: make(chan struct{}),
 	}
+	d.faults.failed = map[string]bool{}
 	d.view.Nodes[self.ID] = self
 	d.number.Store(DrawNumber(self.ID.Address(), 0))
 	var impatient <-chan time.Time
@@ -123,11 +125,11 @@ func Join(ctx context.Context, cfg Config, self placement.Node, log *slog.Logger
 	return d, nil
 }
 
-func (d *Directory) connect(ctx context.Context) (*clientv3.Client, error) {
+func (d *Directory) connect(ctx context.Context, endpoints []string) (*clientv3.Client, error) {
 	retry := backoff.DefaultConfig
 	retry.BaseDelay, retry.MaxDelay = 100*time.Millisecond, time.Second
 	return clientv3.New(clientv3.Config{
-		Context: ctx, Endpoints: d.cfg.Endpoints, TLS: d.cfg.TLS, Username: d.cfg.User, Password: d.cfg.Password,
+		Context: ctx, Endpoints: endpoints, TLS: d.cfg.TLS, Username: d.cfg.User, Password: d.cfg.Password,
 		// The watch and the lease may be on different members of etcd. If the watch's loses power, nothing else would tell.
 		DialKeepAliveTime: pingAfter, DialKeepAliveTimeout: requestLimit,
 		DialTimeout: requestLimit, Logger: zap.NewNop(),

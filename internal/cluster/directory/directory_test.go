@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -19,10 +20,12 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/directory"
@@ -81,6 +84,40 @@ func TestACopyFollowsEtcdWhenOneMemberFallsSilent(t *testing.T) {
 			_, seen := d.Member("new")
 			return !seen
 		})
+	})
+}
+
+// A member that is cut off from its peers takes calls, and either refuses them or never answers.
+func TestMembersThatCannotServeAreAvoided(t *testing.T) {
+	t.Parallel()
+	address := clustertest.FreeAddress(t)
+	defer must(etcd.Start(t.Context(), address, t.TempDir())).Close()
+	endpoints := []string{address}
+	for _, answer := range []grpc.StreamHandler{
+		func(any, grpc.ServerStream) error { return rpctypes.ErrGRPCNoLeader },
+		func(_ any, call grpc.ServerStream) error {
+			<-call.Context().Done()
+			return call.Context().Err()
+		},
+	} {
+		member, listener := grpc.NewServer(grpc.UnknownServiceHandler(answer)), must(net.Listen("tcp", "127.0.0.1:0"))
+		go member.Serve(listener)
+		defer member.Stop()
+		endpoints = append(endpoints, listener.Addr().String())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	d, err := join(ctx, t, directory.Config{Endpoints: endpoints}, "a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "many calls in a row succeed", func() bool {
+		for range 20 {
+			if d.Swap(ctx, base.DatabaseID{1}, placement.Assignment{}, placement.Assignment{}) != nil {
+				return false
+			}
+		}
+		return true
 	})
 }
 

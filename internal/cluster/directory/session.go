@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -36,6 +37,13 @@ const (
 // client, so an etcd that was wiped needs no other care than one that was away.
 func (d *Directory) run(ctx context.Context, joined chan<- error) {
 	defer close(d.done)
+	if len(d.cfg.Endpoints) > 1 {
+		var watchers sync.WaitGroup
+		defer watchers.Wait()
+		for _, endpoint := range d.cfg.Endpoints {
+			watchers.Go(func() { d.watchEndpoint(ctx, endpoint) })
+		}
+	}
 	report := func(err error) {
 		select {
 		case joined <- err:
@@ -62,12 +70,12 @@ func (d *Directory) run(ctx context.Context, joined chan<- error) {
 }
 
 func (d *Directory) session(ctx context.Context, onJoin func()) error {
-	client, err := d.connect(context.WithoutCancel(ctx))
+	client, err := d.connect(context.WithoutCancel(ctx), d.soundEndpoints())
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	joining, cancel := context.WithTimeout(ctx, 2*requestLimit)
+	joining, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), 2*requestLimit)
 	defer cancel()
 	lease, err := client.Grant(joining, leaseSeconds)
 	if err != nil {
