@@ -230,7 +230,7 @@ func (b *build) runInline(ctx *sql.Context, tx *txn.Txn, ids []catalog.ID) error
 	if err := b.setTargets(ctx, ids, ids); err != nil {
 		return err
 	}
-	if err := b.lockOldKeys(ctx, tx); err != nil {
+	if err := b.lockOldKeys(ctx, tx, false); err != nil {
 		return err
 	}
 	var entries []job.Entry
@@ -286,15 +286,17 @@ func (b *build) runJob(statement *sql.Context, tx *txn.Txn, id catalog.ID, sorte
 		if err := b.whileTableLasts(ctx, tx, j.CatchUp); err != nil {
 			return causeOf(ctx, err)
 		}
-		const maxDoublings = 10
-		limit := pauseLimit << min(max(attempt-briefPauses, 0), maxDoublings)
-		if done, err := b.trySwitch(ctx, tx, j, limit); done || err != nil {
+		if done, err := b.trySwitch(ctx, tx, j, attempt); done || err != nil {
 			return causeOf(ctx, err)
 		}
-		for _, span := range b.oldKeys() {
-			tx.Unlock(span)
-		}
+		b.unlockOldKeys(tx)
 	}
+}
+
+// pauseLimitOf returns how long an attempt may hold up the writers.
+func pauseLimitOf(attempt int) time.Duration {
+	const maxDoublings = 10
+	return pauseLimit << min(max(attempt-briefPauses, 0), maxDoublings)
 }
 
 // causeOf returns why ctx has ended if that is what err comes of.
@@ -305,37 +307,12 @@ func causeOf(ctx context.Context, err error) error {
 	return err
 }
 
-// lockOldKeys has a rewrite wait for the transactions that have locked the table's rows, and hold off others.
-// The rows get new keys, and a lock on an old one, such as that of FOR UPDATE, would exclude nobody.
-func (b *build) lockOldKeys(ctx context.Context, tx *txn.Txn) error {
-	for _, span := range b.oldKeys() {
-		if err := tx.Lock(ctx, span, txn.Access{Mode: txn.Update, Explicit: true}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// oldKeys returns the keys that the build replaces.
-func (b *build) oldKeys() (spans []kv.Span) {
-	if b.reshaper == nil {
-		return nil
-	}
-	for _, ix := range append([]*index{b.from.primary}, b.from.secondaries...) {
-		spans = append(spans, ix.span())
-	}
-	return spans
-}
-
 // trySwitch reports false if the writers could not be kept waiting for long enough.
-func (b *build) trySwitch(ctx context.Context, tx *txn.Txn, j *job.Job, limit time.Duration) (done bool, _ error) {
-	briefly, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	if err := b.lockOldKeys(briefly, tx); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return false, nil // so those who have queued behind it can go on
-	} else if err != nil {
+func (b *build) trySwitch(ctx context.Context, tx *txn.Txn, j *job.Job, attempt int) (done bool, _ error) {
+	if locked, err := b.tryLockOldKeys(ctx, tx, attempt); !locked {
 		return false, err
 	}
+	limit := pauseLimitOf(attempt)
 	p, err := b.db.beginPause(ctx, tx, b.from, limit)
 	if err != nil {
 		return false, err
@@ -361,10 +338,13 @@ func (b *build) runBlocking(ctx context.Context, tx *txn.Txn, j *job.Job) error 
 		return err
 	}
 	err := j.AwaitClients(func() error {
-		if err := b.lockOldKeys(ctx, tx); err != nil {
-			return err
+		for attempt := 0; ; attempt++ {
+			if locked, err := b.tryLockOldKeys(ctx, tx, attempt); err != nil {
+				return err
+			} else if locked {
+				return b.from.lockGuard(ctx, tx)
+			}
 		}
-		return b.from.lockGuard(ctx, tx)
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,8 @@ type Access struct {
 	Wait Wait
 	// Explicit is for a lock that the client asked for. It is never taken away, unless Options.Pipelined or Options.GivesWay.
 	Explicit bool
+	// Preempts has it take away the locks in its way that are not Explicit, instead of waiting for them.
+	Preempts bool
 	// Gap says that a SkipLocked access has found no key in its span. So any key that is locked there is being
 	// inserted, and the access may make that insert wait: see lock/postpone.go.
 	Gap bool

@@ -60,7 +60,7 @@ func (s *Scheduler) LockToCommit(ctx context.Context) error {
 
 // Lock takes the lock that an access needs, puts it off until later, or does without it.
 func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error {
-	r := lock.Request{Span: span, Grip: lock.Revocable, NoWait: access.Wait != Block, Temporary: access.temporary, Postpones: access.Gap}
+	r := lock.Request{Span: span, Grip: lock.Revocable, NoWait: access.Wait != Block, Temporary: access.temporary, Postpones: access.Gap, Preempts: access.Preempts}
 	if access.Mode == Update {
 		r.Mode, s.wanted = lock.Exclusive, span
 	}
@@ -126,6 +126,11 @@ func (s *Scheduler) acquireOrDefer(ctx context.Context, r lock.Request) error {
 	return nil
 }
 
+// Outwait is lock.Owner.Outwait.
+func (s *Scheduler) Outwait(ctx context.Context, span kv.Span) error {
+	return s.await(ctx, lock.Request{Span: span, Mode: lock.Exclusive, Grip: lock.Firm}, s.locks.Outwait)
+}
+
 // SetLockTimeout changes the option of that name.
 func (s *Scheduler) SetLockTimeout(timeout time.Duration) { s.opts.LockTimeout = timeout }
 
@@ -139,15 +144,18 @@ func (s *Scheduler) lockTimeout() time.Duration {
 func (s *Scheduler) loseWaits() { s.lostWait = s.Waited() - s.answeredWait }
 
 func (s *Scheduler) acquire(ctx context.Context, r lock.Request) error {
+	if s.locks.Count() == 0 && !r.NoWait {
+		return s.await(ctx, r, s.acquireFirst)
+	}
+	return s.await(ctx, r, s.locks.Acquire)
+}
+
+func (s *Scheduler) await(ctx context.Context, r lock.Request, acquire func(context.Context, lock.Request) error) error {
 	if queues := s.opts.Queues; queues != nil {
 		queues.StallBegan()
 		defer queues.StallEnded()
 	}
 	r.Timeout, r.Tangled = s.lockTimeout(), func() { s.complain(tangleTrouble) }
-	acquire := s.locks.Acquire
-	if s.locks.Count() == 0 && !r.NoWait {
-		acquire = s.acquireFirst
-	}
 	waited := s.locks.Waited()
 	err := acquire(ctx, r)
 	s.noteWait(r.Span, s.locks.Waited()-waited)

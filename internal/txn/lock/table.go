@@ -100,16 +100,20 @@ type claim struct {
 	ticket  uint64
 	jumps   bool // waits only for holds, not for earlier waiters
 	regains bool // is for a lock that was taken from the owner
+
+	outwaits uint64 // if it is not zero, the youngest owner that Outwait waits for
 }
 
 // excludes reports whether c and h could not both be in use at once.
-func (c *claim) excludes(h *hold) bool { return !h.owner.related(c.owner) && c.Mode.conflicts(h.mode) }
+func (c *claim) excludes(h *hold) bool {
+	return !h.owner.related(c.owner) && c.Mode.conflicts(h.mode) && !c.ignores(h)
+}
 
 func (c *claim) conflicts(h *hold) bool { return c.excludes(h) && !(h.retired && c.mayFollow(h)) }
 
 func (c *claim) mayTake(h *hold) bool {
 	switch {
-	case c.Grip != Soft && c.leads(h):
+	case c.Grip != Soft && c.leads(h), c.Preempts && h.preemptible():
 		return true
 	case h.grip == Firm, h.retired && len(h.entry.holds) > 1:
 		return false

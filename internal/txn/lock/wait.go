@@ -27,7 +27,7 @@ func (t *Table) enqueue(c claim) (*waiter, error) {
 	t.mu.Lock()
 	defer t.unlock()
 	switch {
-	case t.tryLocked(&c):
+	case c.outwaits == 0 && t.tryLocked(&c), c.outwaits != 0 && !t.blockedLocked(&c):
 		return nil, nil
 	case c.NoWait:
 		return nil, ErrLocked
@@ -193,9 +193,11 @@ func (t *Table) admitLocked(w *waiter) bool {
 	if t.blockedLocked(&w.claim) {
 		return false
 	}
-	w.entry.turns++
-	t.takeLocked(&w.claim)
-	t.grantLocked(&w.claim)
+	if w.outwaits == 0 {
+		w.entry.turns++
+		t.takeLocked(&w.claim)
+		t.grantLocked(&w.claim)
+	}
 	t.dismissLocked(w, nil)
 	return true
 }

@@ -1,0 +1,30 @@
+package lock
+
+import (
+	"context"
+	"math"
+	"time"
+)
+
+// While a request for a whole table is in the queue, so is every later writer of the table. Behind an idle
+// transaction that would never end. So such a request queues only briefly, and calls Outwait between its tries.
+
+// lastTicket is behind every other, so nobody waits for its turn.
+const lastTicket = math.MaxUint64
+
+// Outwait returns when the owners that exist now have no lock in r's way, other than those that can be preempted.
+// It takes no lock, and holds up nobody. Otherwise it is a wait like any other, and can be part of a deadlock.
+func (o *Owner) Outwait(ctx context.Context, r Request) error {
+	w, err := o.table.enqueue(claim{Request: r, owner: o, ticket: lastTicket, jumps: true, outwaits: o.table.owners.Load()})
+	if w == nil {
+		return err
+	}
+	defer func(began time.Time) { o.waited += time.Since(began) }(time.Now())
+	return o.table.await(ctx, w)
+}
+
+func (c *claim) ignores(h *hold) bool {
+	return c.outwaits != 0 && (h.owner.born > c.outwaits || h.preemptible())
+}
+
+func (h *hold) preemptible() bool { return h.grip < Firm && !h.chained() && !h.owner.insists.Load() }
