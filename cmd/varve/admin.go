@@ -5,26 +5,21 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"database/sql"
-	"database/sql/driver"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/tool/watched"
 )
 
-const (
-	logInLimit       = 10 * time.Second
-	passwordVariable = "VARVE_PASSWORD"
-)
+const passwordVariable = "VARVE_PASSWORD"
 
 // adminOptions says how an administrative command reaches a node. Each command
 // is a procedure there, which any MySQL client could call as well.
@@ -72,9 +67,6 @@ func (o adminOptions) call(ctx context.Context, name string, args ...any) ([]map
 	if err := o.logIn(ctx, pool); err != nil {
 		return nil, err
 	}
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	go func() { giveUp(o.awaitSilence(ctx, pool.PingContext)) }()
 	placeholders := strings.TrimSuffix(strings.Repeat("?,", len(args)), ",")
 	rows, err := pool.QueryContext(ctx, "CALL varve."+name+"("+placeholders+")", args...)
 	if err != nil && ctx.Err() != nil {
@@ -104,23 +96,6 @@ func (o adminOptions) call(ctx context.Context, name string, args ...any) ([]map
 	return all, rows.Err()
 }
 
-// awaitSilence returns once the node has left two pings in a row unanswered. A call may rightly take days, so
-// it has no time limit, and a paused node's machine keeps its connections open. A refusal counts as an answer.
-func (o adminOptions) awaitSilence(ctx context.Context, ping func(context.Context) error) error {
-	for unanswered := 0; unanswered < 2; {
-		if err := clock.Sleep(ctx, logInLimit/2); err != nil {
-			return err
-		}
-		limited, cancel := context.WithTimeout(ctx, logInLimit)
-		unanswered++
-		if !errors.Is(ping(limited), context.DeadlineExceeded) {
-			unanswered = 0
-		}
-		cancel()
-	}
-	return failure{fmt.Errorf("%s has stopped answering", o.server), exitUnknown, lookFirst}
-}
-
 // callForJSON calls a procedure whose result is one JSON document.
 func (o adminOptions) callForJSON(ctx context.Context, into any, name string, args ...any) error {
 	rows, err := o.call(ctx, name, args...)
@@ -132,14 +107,14 @@ func (o adminOptions) callForJSON(ctx context.Context, into any, name string, ar
 
 // logIn comes before a command, so that a failure is known to have done nothing.
 func (o adminOptions) logIn(ctx context.Context, pool *sql.DB) error {
-	limited, cancel := context.WithTimeout(ctx, logInLimit)
+	limited, cancel := context.WithTimeout(ctx, watched.LogInLimit)
 	defer cancel()
 	err := pool.PingContext(limited)
 	if _, answered := errors.AsType[*mysql.MySQLError](err); err == nil || answered || ctx.Err() != nil {
 		return err
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		return failure{fmt.Errorf("no login at %s within %v", o.server, logInLimit), exitUnavailable,
+		return failure{fmt.Errorf("no login at %s within %v", o.server, watched.LogInLimit), exitUnavailable,
 			"If that is a node's MySQL address, it is starting, standing by, or cut off from the store: see its log and /metrics."}
 	}
 	return failure{fmt.Errorf("cannot reach a node at %s: %w", o.server, err), exitUnavailable,
@@ -167,24 +142,11 @@ func (o adminOptions) connect(settings map[string]string) (*sql.DB, error) {
 		}
 		cfg.TLS = &tls.Config{RootCAs: authorities}
 	}
-	connector, err := mysql.NewConnector(cfg)
+	connector, err := watched.Connector(cfg)
 	if err != nil {
 		return nil, err
 	}
-	return sql.OpenDB(limitedConnector{connector}), nil
-}
-
-// limitedConnector gives up each login after logInLimit. A node that is standing by takes connections, but greets nobody.
-type limitedConnector struct{ driver.Connector }
-
-func (c limitedConnector) Connect(ctx context.Context) (driver.Conn, error) {
-	limited, cancel := context.WithTimeout(ctx, logInLimit)
-	defer cancel()
-	conn, err := c.Connector.Connect(limited)
-	if err != nil && limited.Err() != nil && ctx.Err() == nil {
-		return nil, fmt.Errorf("no login within %v: %w", logInLimit, limited.Err())
-	}
-	return conn, err
+	return sql.OpenDB(connector), nil
 }
 
 // password never sends root's in another account's name.

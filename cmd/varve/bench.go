@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -163,12 +164,12 @@ func generate(cmd *cobra.Command, cfg fernleaf.Config, store string) error {
 	if cfg.GeneratedPhotos == 0 && cfg.GeneratedVouchers == 0 {
 		return usageError("--generate-in needs --generated-photos or --generated-vouchers")
 	}
-	return readStore(cmd.Context(), store, func(env *db.Env) error {
-		id, err := check.Find(cmd.Context(), env, cfg.DatabaseName(0))
+	return readStore(cmd.Context(), store, func(ctx context.Context, env *db.Env) error {
+		id, err := check.Find(ctx, env, cfg.DatabaseName(0))
 		if err != nil {
 			return err
 		}
-		root, err := fernleaf.Generate(cmd.Context(), env, id, cfg)
+		root, err := fernleaf.Generate(ctx, env, id, cfg)
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "generated       %d keys, %s, in %d levels\n", root.Keys, humanize.Bytes(uint64(root.Bytes)), root.Level+1)
 		}

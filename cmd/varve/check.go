@@ -24,7 +24,7 @@ import (
 )
 
 // readStore runs work on a store, as a node that will claim nothing.
-func readStore(ctx context.Context, url string, work func(*db.Env) error) error {
+func readStore(ctx context.Context, url string, work func(context.Context, *db.Env) error) error {
 	bucket, err := reachStore(ctx, url)
 	if err != nil {
 		return err
@@ -35,7 +35,8 @@ func readStore(ctx context.Context, url string, work func(*db.Env) error) error 
 	}
 	defer pages.Close()
 	itsBackups := func(context.Context, string) (objstore.Bucket, error) { return bucket, nil }
-	return work(db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{}), Cache: pages, OpenStore: itsBackups}))
+	env := db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{}), Cache: pages, OpenStore: itsBackups})
+	return env.Store.WhileAnswering(ctx, func(ctx context.Context) error { return work(ctx, env) })
 }
 
 func newCheckCommand() *cobra.Command {
@@ -72,15 +73,15 @@ the same command goes on from where it was.`,
 	resume := cmd.Flags().String("resume", "", "`file` in which to record progress, and from which to go on if it exists")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return readStore(cmd.Context(), *store, func(env *db.Env) error {
-			backups, err := env.Stores.At(cmd.Context(), *store)
+		return readStore(cmd.Context(), *store, func(ctx context.Context, env *db.Env) error {
+			backups, err := env.Stores.At(ctx, *store)
 			if err != nil {
 				return err
 			}
 			stop := showProgress(cmd, func(context.Context) string {
 				return fmt.Sprintf("read %s so far", humanize.IBytes(uint64(env.Store.Stats().BytesRead+backups.Backups.Stats().BytesRead)))
 			})
-			report, err := checkNamed(cmd.Context(), env, backups, args[0], *deep, *resume)
+			report, err := checkNamed(ctx, env, backups, args[0], *deep, *resume)
 			stop()
 			if err == nil {
 				err = printResult(cmd, *asJSON, report, describeCheck(report))
@@ -174,8 +175,8 @@ the store, as "varve check" prints them; or a database, for its newest manifest;
 			}
 			return inspect.Print(cmd.OutOrStdout(), object, *contents)
 		}
-		return readStore(cmd.Context(), *store, func(env *db.Env) error {
-			object, err := fetchObject(cmd.Context(), env, args[0])
+		return readStore(cmd.Context(), *store, func(ctx context.Context, env *db.Env) error {
+			object, err := fetchObject(ctx, env, args[0])
 			if err != nil {
 				return err
 			}

@@ -75,6 +75,8 @@ func classify(err error) failure {
 		return failure{errors.New("interrupted"), exitInterrupted, ""}
 	case errors.Is(err, objstore.ErrRejected):
 		return failure{err, exitDenied, askDoctor}
+	case errors.Is(err, mysql.ErrInvalidConn):
+		return failure{err, exitUnknown, lookFirst}
 	case errors.Is(err, syscall.EADDRINUSE):
 		return failure{err, exitFailed, "Stop whatever has that port, or choose another."}
 	case badAddress:

@@ -2,8 +2,11 @@ package objstore
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 // outageLapse is longer than any pause between a request's attempts.
@@ -47,6 +50,31 @@ func (o *outages) moved(kind requestKind) {
 // or no read served. Unlike Silence, it does not go on growing after a request has been given up,
 // and it is zero while a slow transfer is moving.
 func (c *Client) Outage() time.Duration { return c.outages.length() }
+
+// outagePatience is how long a command waits for a store that has stopped answering.
+const outagePatience = time.Minute
+
+// WhileAnswering ends work, with an error that says so, if the store stays out. It is for a command: a node outlasts any outage.
+func (c *Client) WhileAnswering(ctx context.Context, work func(context.Context) error) error {
+	silent := fmt.Errorf("the store has stopped answering, for %v: %w", outagePatience, context.DeadlineExceeded)
+	ctx, stop := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer stop(nil)
+	watcher.Go(func() {
+		// It counts its own turns too, so that a pause of this process is not held against the store.
+		for seen := time.Duration(0); clock.Sleep(ctx, time.Second) == nil; {
+			if seen = min(seen+time.Second, c.Outage()); seen >= outagePatience {
+				stop(silent)
+			}
+		}
+	})
+	err := work(ctx)
+	if context.Cause(ctx) == silent {
+		return silent
+	}
+	return err
+}
 
 type outagesKey struct{}
 

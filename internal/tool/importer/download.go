@@ -45,7 +45,11 @@ func (o object) download(ctx context.Context, ranges chan<- []byte) error {
 	store := objstore.NewClient(bucket, objstore.Config{})
 	md5Sum, crc := md5.New(), crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	for offset := int64(0); offset < o.Bytes; offset += rangeBytes {
-		data, err := readTwice(ctx, store, o.Name, objstore.Range{Offset: offset, Length: min(rangeBytes, o.Bytes-offset)})
+		var data []byte
+		err := store.WhileAnswering(ctx, func(ctx context.Context) (err error) {
+			data, err = readTwice(ctx, store, o.Name, objstore.Range{Offset: offset, Length: min(rangeBytes, o.Bytes-offset)})
+			return err
+		})
 		if errors.Is(err, errChanged) {
 			return errChanged
 		} else if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/tool/watched"
 )
 
 // PasswordVariable is the environment variable that holds the source's password.
@@ -85,7 +86,7 @@ func openSource(ctx context.Context, from, password string) (_ *source, err erro
 		login.Params = settings
 		settings["sql_quote_show_create"] = "1 /*!50708 , max_execution_time = 0 */ /*!80003 , information_schema_stats_expiry = 0 */ /*M! , max_statement_time = 0 */"
 		settings["group_concat_max_len"] = "4294967295" // for typesQuery
-		connector, err := mysql.NewConnector(login)
+		connector, err := watched.Connector(login)
 		return sql.OpenDB(connector), err
 	})
 	if err != nil {
