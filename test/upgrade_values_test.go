@@ -30,6 +30,9 @@ func TestUpgradeForwardsValuesIntact(t *testing.T) {
 			expectBytesIntact(t, db)
 			expectKeptBytesIntact(t, db)
 			expectNoPretendedLock(t, db)
+			if through == upgraded {
+				expectNewSyntaxRefused(t, db)
+			}
 		})
 	}
 }
@@ -171,4 +174,21 @@ func TestUpgradeLetsATemporaryTableMoveToThePreviousRelease(t *testing.T) {
 	execute(t, db, "CREATE DATABASE d; USE d; CALL varve.move('d', '"+names[1]+"')")
 	execute(t, db, "CREATE TEMPORARY TABLE t (n INT, g INT AS (n + 1) STORED); INSERT INTO t (n) VALUES (1); CALL varve.move('d', '"+names[0]+"')")
 	expectRows(t, db, "SELECT * FROM t", "1|2")
+}
+
+// expectNewSyntaxRefused requires a clear error that leaves the transaction open, for what the owner could not parse.
+func expectNewSyntaxRefused(t *testing.T, db *sql.DB) {
+	execute(t, db, "CREATE TABLE novel (id INT)")
+	tx, err := db.Begin()
+	must(t, err)
+	_, err = tx.Exec("INSERT novel VALUES (1)")
+	must(t, err)
+	for statement, args := range map[string][]any{
+		"LOAD DATA LOCAL INFILE 'rows' INTO TABLE novel FIELDS TERMINATED BY 0x09": nil,
+	} {
+		if _, err := tx.Exec(statement, args...); err == nil || !strings.Contains(err.Error(), "has been upgraded") {
+			t.Errorf("%s: %v", statement, err)
+		}
+	}
+	must(t, tx.Commit())
 }

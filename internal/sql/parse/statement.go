@@ -49,6 +49,9 @@ type Statement struct {
 	Spatial bool // it names a spatial type
 	Hints   Hints
 
+	// NewSyntax names something in it that the previous release cannot parse, or is empty.
+	NewSyntax string
+
 	// These are kept for a statement that defines something, as its tree leaves much out.
 	Tokens []Token
 	// Places says where a view's text has each *, selected expression, column's name and

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -21,6 +22,9 @@ import (
 // runRemotely runs a request on the node at the other end of the link.
 func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s, remote := r.local, &r.remote
+	if what, peer := req.Statement.NewSyntax, remote.link.Peer(); what != "" && !peer.Supports(version.Latest) { // it would hang up
+		return nil, sqlerr.Unsupported.New("%s is not supported until node %s, which serves the database, has been upgraded", what, peer.Address())
+	}
 	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
 	if (mayCommit || !r.inRemoteTransaction() && !remote.holdsLocks()) && remote.link.Broken() {
