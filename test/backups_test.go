@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -52,7 +53,10 @@ func (s site) varve(status int, pattern string, args ...string) {
 
 // follow starts a command that does not end, and returns once it has reported some progress.
 func (s site) follow(progress string, args []string) (stop func()) {
-	cmd := s.rig.Command("admin", append(args, "--server", s.MySQL)...)
+	return s.awaitReport(s.rig.Command("admin", append(args, "--server", s.MySQL)...), progress)
+}
+
+func (s site) awaitReport(cmd *exec.Cmd, progress string) (stop func()) {
 	stderr, err := cmd.StderrPipe()
 	must(s.t, err)
 	must(s.t, cmd.Start())
@@ -63,7 +67,7 @@ func (s site) follow(progress string, args []string) (stop func()) {
 	s.t.Cleanup(stop)
 	for lines := bufio.NewScanner(stderr); !strings.Contains(lines.Text(), progress); s.t.Log(lines.Text()) {
 		if !lines.Scan() {
-			s.t.Fatalf("varve %v has ended", args)
+			s.t.Fatalf("varve %v has ended", cmd.Args)
 		}
 	}
 	go io.Copy(io.Discard, stderr)

@@ -261,3 +261,17 @@ func TestUpgradeRollsAClusterThatWasNeverFinalised(t *testing.T) {
 	expectOldAccountsWork(t, c.members[names[0]].mysql)
 	expectOldGrantsWrite(t, c.members[names[0]].mysql)
 }
+
+func TestUpgradeWaitsForAnOlderSpare(t *testing.T) {
+	needPreviousRelease(t)
+	t.Parallel()
+	r := clustertest.Start(t)
+	r.UseBuild("old", *previous)
+	clustertest.StartNode(t, r, "old").Stop()
+	s := site{t: t, rig: r, Node: clustertest.StartNode(t, r, "node")}
+	spare := r.Command("old", "serve", "--store", r.StoreURL, "--memory", "1GiB", "--listen", clustertest.FreeAddress(t), "--http", clustertest.FreeAddress(t))
+	stop := s.awaitReport(spare, "standing by")
+	s.varve(1, "a spare at 127.0.0.1", "upgrade", "--yes")
+	stop()
+	s.varve(0, "", "upgrade", "--yes")
+}

@@ -116,7 +116,8 @@ type Process struct {
 	cluster          *cluster.Cluster    // nil if it serves alone
 	suspensions      *suspension.Monitor // likewise
 	solo             *takeover.Solo      // nil if it is in a cluster
-	host             host                // the cluster, or else the node
+	spares           *takeover.Spares
+	host             host // the cluster, or else the node
 	system           *system.Cache
 	lifecycleManager *lifecycle.Manager
 	engine           *session.Engine
@@ -283,7 +284,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		return err
 	}
 	p.named.Store(true)
-	takeover.ServeClaims(mux, p.node, env)
+	p.spares = takeover.ServeClaims(mux, p.node, env)
 	p.lifecycleManager = lifecycle.Start(lifecycle.Config{
 		Env: env, Host: p.host, System: p.system, Retention: cfg.Retention, Placed: p.placedHere,
 		HasLeftovers: storage.HasLeftovers, Clean: p.clean,

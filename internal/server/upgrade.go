@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/server/upgrade"
 	"github.com/varvedb/varve/internal/sql/session"
@@ -18,6 +19,12 @@ import (
 func (p *Process) addUpgradeCommands(commands map[string]session.Command) {
 	u := upgrade.Upgrader{
 		System: p.system, Members: p.status,
+		OlderSpares: func(ctx context.Context) ([]string, error) {
+			if p.cluster != nil || p.system.Last().Active(version.Latest) {
+				return nil, nil
+			}
+			return p.spares.Older(ctx)
+		},
 		Outline: func(ctx context.Context, d system.Database) (*storage.Outline, error) {
 			return p.engine.Outline(ctx, d)
 		},

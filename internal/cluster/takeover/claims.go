@@ -9,9 +9,11 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/tenant/hosting"
@@ -44,10 +46,12 @@ func OwnerURL(httpAddress, process, storeAddress string) string {
 	return "http://" + storeAddress + "@" + httpAddress + "/claims/" + process
 }
 
-// ServeClaims answers questions at the owner's URL.
-func ServeClaims(mux *http.ServeMux, n *hosting.Node, env *db.Env) {
+// ServeClaims answers questions at the owner's URL, and returns those who ask them.
+func ServeClaims(mux *http.ServeMux, n *hosting.Node, env *db.Env) *Spares {
+	spares := new(Spares)
 	isMine := func(r *http.Request) bool { return r.PathValue("owner") == path.Base(env.Owner) }
 	mux.HandleFunc("GET /claims/{owner}/{id}", func(w http.ResponseWriter, r *http.Request) {
+		spares.hear(r)
 		var id base.DatabaseID
 		if isMine(r) && id.UnmarshalText([]byte(r.PathValue("id"))) == nil && keeps(r.Context(), n, env, id) {
 			w.WriteHeader(http.StatusNoContent)
@@ -62,6 +66,7 @@ func ServeClaims(mux *http.ServeMux, n *hosting.Node, env *db.Env) {
 			http.NotFound(w, r)
 		}
 	})
+	return spares
 }
 
 // keeps reports whether another node had better leave a database here.
@@ -96,6 +101,7 @@ func get(ctx context.Context, url string, limit time.Duration) (status int, body
 	if err != nil {
 		return 0, nil, err
 	}
+	request.Header.Set(versionHeader, strconv.Itoa(int(version.Latest)))
 	// A transport of its own goes through no proxy and keeps no connection.
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {

@@ -52,6 +52,8 @@ type Upgrader struct {
 	System  *system.Cache
 	Members func() cluster.Status
 	Outline func(context.Context, system.Database) (*storage.Outline, error)
+	// OlderSpares returns the hosts of the nodes that stand by with an older build.
+	OlderSpares func(context.Context) ([]string, error)
 	// RetentionFlag asks a node for its --retention.
 	RetentionFlag func(context.Context, rpc.ID) (time.Duration, error)
 }
@@ -67,8 +69,9 @@ func (u Upgrader) Plan(ctx context.Context) (Plan, error) {
 	if plan.From < plan.To {
 		plan.Changes = []string{version.Changes}
 	}
-	plan.Databases, err = u.survey(ctx, state)
-	plan.OlderNodes = u.olderNodes()
+	if plan.Databases, err = u.survey(ctx, state); err == nil {
+		plan.OlderNodes, err = u.olderNodes(ctx)
+	}
 	return plan, err
 }
 
@@ -109,20 +112,26 @@ func errUnread(entry system.Database, err error) error {
 	return fmt.Errorf("reading the schema of database %s: %v", entry.Name, err)
 }
 
-// olderNodes lists those that are members, or answer although etcd has lost them.
-func (u Upgrader) olderNodes() (older []string) {
+// olderNodes lists those that are members, or answer although etcd has lost them, or stand by.
+func (u Upgrader) olderNodes(ctx context.Context) (older []string, _ error) {
+	hosts, err := u.OlderSpares(ctx)
+	for _, host := range hosts {
+		older = append(older, "a spare at "+host)
+	}
 	for _, n := range u.Members().Nodes {
 		isMember := n.MySQL != ""
 		if !n.ID.Supports(version.Latest) && (isMember || n.State != "down") {
 			older = append(older, fmt.Sprintf("%s (%v)", n.Name, n.ID.Versions()))
 		}
 	}
-	return older
+	return older, err
 }
 
 // Finalise raises the store to version.Latest, for good. It returns once every node has heard.
 func (u Upgrader) Finalise(ctx context.Context) error {
-	if older := u.olderNodes(); len(older) > 0 {
+	if older, err := u.olderNodes(ctx); err != nil {
+		return err
+	} else if len(older) > 0 {
 		return fmt.Errorf("%w: %s", version.ErrOlderNode, strings.Join(older, ", "))
 	}
 	// The schemas are read beforehand, so that the change itself is quick, and seldom has to be made again.
