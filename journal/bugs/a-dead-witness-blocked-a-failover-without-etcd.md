@@ -10,13 +10,6 @@ Without etcd, a node now counts no witnesses if the owner is silent and all of t
 At first the owner did not have to be silent. A tester who attacked the fix put one node behind a firewall that rejects, and it took the healthy nodes' databases: 9 takeovers where there had been 1.
 Such a firewall makes all peers look alike, which `TestANodeThatFindsAllItsPeersAlikeStillNeedsWitnesses` now rules out. So an owner that refuses connections, and whose end nobody saw, still needs witnesses.
 
-Test: `TestSlowAWitnessThatStoppedWithoutEtcdIsNotWaitedFor` in `internal/cluster`.
+That left witnesses that were only silent, since a node that is itself cut off sees the same. [Beacons in the store](../without-etcd.md) now tell the two apart, and have replaced this rule.
 
-## Still open
-
-A witness that is only silent still counts. To discount it too is a change of one condition, but a node that is cut off from its peers and etcd sees exactly the same,
-and would take every database of a healthy cluster that its clients ask for. Only the store could tell the two apart, and an idle owner writes nothing there, so that needs a new protocol.
-
-In a cluster of four or more, members that have exited also count against the majority while any other witness is left. To drop them from the poll would give each side of a firewall that resets connections a majority, with no back-off.
-
-`test/knownbugs/testdata/scripts/silent_witness_blocks_a_failover_without_etcd.py` shows the first case.
+Test: `TestSlowTheLastNodeTakesOverWithoutEtcd` in `internal/cluster`.

@@ -6,6 +6,6 @@ forwarded statement waited for as long as TCP did.
 Both ends now send a ping four times in each failure timeout, and close the connection after three timeouts in which nothing arrived. That is less
 than the time for which an owner keeps a severed session's locks, so the client has been disconnected before they are freed.
 
-The ping is a new message, under the cluster version `Pings`. A connection to an older build has none, and keeps the fault.
+Every build that can still be a peer sends the ping.
 
 Test: `TestBothEndsCloseAMultiplexedConnectionThatAloneFallsSilent`.

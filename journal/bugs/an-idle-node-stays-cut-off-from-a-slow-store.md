@@ -5,5 +5,5 @@
 - **Found by** the developer who fixed [a like fault at 2 s](a-joining-node-made-idle-members-seem-cut-off.md), while trying slower stores.
 - **Cause**, from reading the code. A create that is given up counts as a stall until another is answered. An idle node sends only its own tests of the store, which it gives up after two failure timeouts (1.6 s).
   Which create is the first to be given up was not established.
-- **Still open.** No fix was tried. Giving those tests longer would also change when a node that is really cut off loses its databases.
-  [The reproduction](../../test/knownbugs/testdata/go/cluster/idle_node_stays_cut_off_from_a_slow_store_test.go) delays every create.
+- **Fixed** with [service without etcd](../without-etcd.md), which has the method and its cost. A review found this page still open.
+- **Test.** `cluster` TestSlowAnIdleNodeDoesNotStayCutOffFromASlowStore, which is the reproduction.
