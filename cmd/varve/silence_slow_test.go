@@ -21,6 +21,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/server"
+	"github.com/varvedb/varve/internal/tool/movein"
 )
 
 // pausedAt returns the address of a proxy that passes on nothing more, on any connection, once a client has sent some text.
