@@ -37,7 +37,8 @@ func pausedAt(t *testing.T, target, text string) string {
 			if paused.Load() {
 				<-t.Context().Done()
 			}
-			if to.Write(data[:n]); err != nil || paused.Load() {
+			to.Write(data[:n])
+			if err != nil || paused.Load() {
 				return
 			}
 		}
