@@ -186,7 +186,7 @@ func expectNewSyntaxRefused(t *testing.T, db *sql.DB) {
 	for statement, args := range map[string][]any{
 		"LOAD DATA LOCAL INFILE 'rows' INTO TABLE novel FIELDS TERMINATED BY 0x09": nil,
 	} {
-		if _, err := tx.Exec(statement, args...); err == nil || !strings.Contains(err.Error(), "has been upgraded") {
+		if _, err := tx.Exec(statement, args...); err == nil || !strings.Contains(err.Error(), "varve upgrade") {
 			t.Errorf("%s: %v", statement, err)
 		}
 	}

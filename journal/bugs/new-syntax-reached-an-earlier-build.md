@@ -13,5 +13,5 @@ writes to the table gave 1602. When that statement or `ALTER USER USER()` was fo
 ## Again, with release 0.3.0 as the owner
 
 A review found that the mark had gone with that cluster version. `LOAD DATA ... TERMINATED BY 0x09` made an older owner hang up, which cost the transaction.
-The grammar now sets `Statement.NewSyntax` wherever it takes what the previous release does not, and the one place that forwards refuses such a statement with 1235.
+The grammar now sets `Statement.NewSyntax` wherever it takes what the previous release does not, and the one place that forwards refuses such a statement until `varve upgrade`.
 None of that syntax can be stored. The test is `expectNewSyntaxRefused`, in TestUpgradeForwardsValuesIntact.

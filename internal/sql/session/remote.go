@@ -22,8 +22,10 @@ import (
 // runRemotely runs a request on the node at the other end of the link.
 func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s, remote := r.local, &r.remote
-	if what, peer := req.Statement.NewSyntax, remote.link.Peer(); what != "" && !peer.Supports(version.Latest) { // it would hang up
-		return nil, sqlerr.Unsupported.New("%s is not supported until node %s, which serves the database, has been upgraded", what, peer.Address())
+	if what := req.Statement.NewSyntax; what != "" { // at which an older owner would hang up
+		if err := s.engine.system.Last().ClusterVersion().Require(version.Release040, what+", through a node that is not the owner,"); err != nil {
+			return nil, err
+		}
 	}
 	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
