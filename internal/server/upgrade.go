@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/server/upgrade"
 	"github.com/varvedb/varve/internal/sql/session"
@@ -20,7 +19,7 @@ func (p *Process) addUpgradeCommands(commands map[string]session.Command) {
 	u := upgrade.Upgrader{
 		System: p.system, Members: p.status,
 		OlderSpares: func(ctx context.Context) ([]string, error) {
-			if p.cluster != nil || p.system.Last().Active(version.Latest) {
+			if p.cluster != nil {
 				return nil, nil
 			}
 			return p.spares.Older(ctx)
