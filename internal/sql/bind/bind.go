@@ -118,6 +118,8 @@ const (
 
 // binder binds one statement. Its methods fail with sqlerr.Abort.
 type binder struct {
+	toClient sqlparser.SelectStatement // the query whose rows the statement returns, if any
+
 	ctx      *sql.Context
 	catalog  Catalog
 	options  Options
@@ -204,7 +206,9 @@ func (b *binder) statement(top *scope, ast sqlparser.Statement) {
 }
 
 func (b *binder) selectStatement(top *scope, ast sqlparser.SelectStatement) {
-	top.into = ast.GetInto()
+	if top.into = ast.GetInto(); top.into == nil && b.options.ValueFor == nil {
+		b.toClient = ast
+	}
 	b.contexts.expectItems(ast, []sql.Type{b.options.ValueFor})
 	rel := b.query(top, ast)
 	if ast.GetInto() == nil {

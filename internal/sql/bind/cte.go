@@ -142,7 +142,6 @@ func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
 	}
 	c.seed(b.combine(plan.UnionAll, seeds, min(distinct, first)))
 	c.bound.Distinct = distinct > first
-	truths := make([]bool, len(c.columns))
 	for i, own := range c.columns {
 		// As in MySQL, later rounds must fit the seed's types, and a computed integer such as 1 is a BIGINT.
 		computed := slices.ContainsFunc(seeds, func(seed relation) bool { return seed.columns[i].table == nil })
@@ -154,19 +153,14 @@ func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
 		}
 		c.bound.Seed.Values[i] = b.build.Cast(own.Column, c.bound.Types[i], own.name)
 		own.Column = b.newColumn(own.name, c.bound.Types[i], true)
-		truths[i], own.truth = own.truth, false // until it is known what later rounds give it
 	}
 	for _, query := range queries[first:] {
-		c.bound.Steps = append(c.bound.Steps, b.recursiveStep(c, query, truths))
-	}
-	for i, own := range c.columns {
-		own.truth = truths[i]
+		c.bound.Steps = append(c.bound.Steps, b.recursiveStep(c, query))
 	}
 	_, c.bound.Limit = b.limit(c.scope, nil, union.Limit)
 }
 
-// recursiveStep clears truths for each column to which the query may give a number that is no truth value.
-func (b *binder) recursiveStep(c *cte, query sqlparser.SelectStatement, truths []bool) plan.Branch {
+func (b *binder) recursiveStep(c *cte, query sqlparser.SelectStatement) plan.Branch {
 	c.step = c.scope.block.nesting + 1
 	rel := b.query(c.scope, query)
 	switch {
@@ -179,11 +173,7 @@ func (b *binder) recursiveStep(c *cte, query sqlparser.SelectStatement, truths [
 	case rel.limit != nil || rel.from.block.ast.QueryOpts.Distinct:
 		refuse("LIMIT and DISTINCT are not supported in the recursive query of a common table expression; put them on its UNION")
 	}
-	var lastRound []expr.ColumnID
 	plan.Walk(rel.node, func(n plan.Node) {
-		if scan, ok := n.(*plan.CTEScan); ok && scan.CTE == c.bound {
-			lastRound = scan.Columns
-		}
 		if join, ok := n.(*plan.Join); ok && (join.Kind != plan.InnerJoin && c.isScannedIn(join.Right) || join.Kind == plan.FullJoin && c.isScannedIn(join.Left)) {
 			fail(errRecursiveJoin.New("In a recursive query block of Recursive Common Table Expression '%s', the recursive table cannot be on the inner side of an outer join", c.ast.As))
 		}
@@ -191,9 +181,6 @@ func (b *binder) recursiveStep(c *cte, query sqlparser.SelectStatement, truths [
 	step := plan.Branch{Input: rel.node}
 	for i, value := range rel.values() {
 		step.Values = append(step.Values, b.build.Cast(value, c.bound.Types[i], c.columns[i].name))
-		given := rel.columns[i]
-		carried := lastRound != nil && given.ID == lastRound[i]
-		truths[i] = truths[i] && (given.truth || given.T == types.Null || carried)
 	}
 	return step
 }

@@ -122,7 +122,7 @@ func (b *binder) scalarSubquery(s *scope, ast *sqlparser.Subquery) expr.Expr {
 	if row, ok := givenRow(rel); ok {
 		return row.value
 	}
-	return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: expr.WithoutMembers(nullable(rel.columns[0].Column)), Truth: rel.columns[0].truth}
+	return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: expr.WithoutMembers(nullable(rel.columns[0].Column))}
 }
 
 // isNullOrZeroDate binds IS NULL in a WHERE, of a DATE or DATETIME column that is declared NOT NULL.

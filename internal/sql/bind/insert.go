@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -108,11 +107,6 @@ func (b *binder) insertSelect(s *scope, w *plan.Write, t *target, query sqlparse
 		t.refuseValueFor(w.Columns[i])
 	}
 	w.Input, w.Rows = rel.node, [][]expr.Expr{rel.values()}
-	for i, c := range rel.columns {
-		if c.truth && types.IsJSON(t.Table.Schema().Columns[w.Columns[i]].Type) {
-			w.Rows[0][i] = expr.ConditionAsBoolean(must(expr.Condition(c.Column)))
-		}
-	}
 	if rel.from == nil || rel.from.block.isGrouped() {
 		return tables{}
 	}

@@ -22,6 +22,7 @@ type Meanings struct {
 	Keys    map[*sqlparser.ColName]int                    // the position, from 1, of the item that a key of GROUP BY names
 	Joins   map[*sqlparser.JoinTableExpr][][2]plan.Result // what USING or NATURAL compares
 	Items   map[*sqlparser.AliasedExpr]string             // the name that a selected expression takes from its text
+	Aliases map[*sqlparser.ColName]*sqlparser.AliasedExpr // the expression that a name stands for, where a new column would come first
 	// Renamed has the name that an item takes instead, if its text is too long for MySQL to accept as an alias.
 	Renamed map[*sqlparser.AliasedExpr]string
 
@@ -48,7 +49,7 @@ func meaningsOf(ctx *sql.Context, catalog Catalog, view *View, options Options, 
 	m := &Meanings{
 		Stars: map[*sqlparser.StarExpr][]plan.Result{}, Columns: map[*sqlparser.ColName]plan.Result{}, Keys: map[*sqlparser.ColName]int{},
 		Joins: map[*sqlparser.JoinTableExpr][][2]plan.Result{}, Items: map[*sqlparser.AliasedExpr]string{},
-		Renamed: map[*sqlparser.AliasedExpr]string{}, mayRename: mayRename,
+		Aliases: map[*sqlparser.ColName]*sqlparser.AliasedExpr{}, Renamed: map[*sqlparser.AliasedExpr]string{}, mayRename: mayRename,
 	}
 	b, top := newBinder(ctx, catalog, options)
 	top.confined, top.trusted, top.views, top.meanings = true, true, []string{""}, m
@@ -79,6 +80,13 @@ func (m *Meanings) noteName(q *block, s *scope, name *sqlparser.ColName, e expr.
 		if c.ID == found.ID && (q == s.block || name.Name.EqualString(c.name)) && slices.Contains(s.visible.sources, c.source) && c.source.alias != parse.ImpliedAlias {
 			m.Columns[name] = plan.Result{Alias: c.source.alias, Name: cmp.Or(asReferenced(name, c), c.name)}
 		}
+	}
+}
+
+// noteAlias takes an item that may be nil. One that has an effect cannot be written out again.
+func (m *Meanings) noteAlias(name *sqlparser.ColName, it *item) {
+	if m != nil && it != nil && it.ast != nil && !expr.Volatile(it.value) {
+		m.Aliases[name] = it.ast
 	}
 }
 

@@ -114,7 +114,7 @@ func (c *contexts) show(ast sqlparser.Expr, how expr.Showing) {
 		return
 	} else if p := c.paramOf(ast); p != nil && p.IsOpen() {
 		p.Placeholder.Shown = how
-	} else if results, role := decidingOperands(unwrap(ast)); role == expr.InBranch {
+	} else if results, role := decidingOperands(unwrap(ast)); role.IsBranch() {
 		for _, result := range results {
 			c.show(result, how)
 		}
@@ -159,7 +159,7 @@ var functionsOfPeers = map[string]struct {
 	role  expr.Role
 }{
 	"coalesce": {0, expr.InChoice}, "ifnull": {0, expr.InChoice}, "greatest": {0, expr.InChoice}, "least": {0, expr.InChoice},
-	"any_value": {0, expr.InChoice}, "if": {1, expr.InBranch}, "nullif": {0, expr.InBranch},
+	"any_value": {0, expr.InChoice}, "if": {1, expr.InBranch}, "nullif": {0, expr.InNullIf},
 	"abs": {0, expr.InArithmetic}, "floor": {0, expr.InArithmetic}, "ceil": {0, expr.InArithmetic}, "ceiling": {0, expr.InArithmetic}, "mod": {0, expr.InArithmetic},
 	"field": {0, expr.InComparison}, "strcmp": {0, expr.InComparison},
 }
@@ -178,7 +178,7 @@ func (t translator) peers(role expr.Role, otherwise sql.Type, list ...sqlparser.
 	for _, e := range slices.Backward(bound) {
 		if e != nil {
 			// A choice that may be text shows what it was sent, though the first of its results is a number.
-			if _, isText := otherwise.(sql.TypeWithCollation); isText && !types.IsText(e.Type()) && (role == expr.InChoice || role == expr.InBranch) {
+			if _, isText := otherwise.(sql.TypeWithCollation); isText && !types.IsText(e.Type()) && (role == expr.InChoice || role.IsBranch()) {
 				role = expr.AsSent
 			}
 			otherwise = e.Type()
@@ -252,9 +252,7 @@ func (c *contexts) argumentContext(name string, position int, letter rune) (sql.
 		return types.Time, expr.AsSent
 	case letter == 'j':
 		return types.JSON, expr.InCall
-	case is("char_length character_length left right substring substr mid insert lpad rpad reverse repeat ltrim rtrim ord"):
-		return nil, expr.InCall // these count what was sent as bytes in bytes
-	case letter == 'S':
+	case letter == 'S', is("char_length character_length"):
 		return c.build.TextType(), expr.InCall
 	}
 	return nil, expr.InCall

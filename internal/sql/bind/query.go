@@ -126,8 +126,7 @@ func (b *binder) combine(kind plan.SetKind, branches []relation, distinct int) r
 	rel := relation{node: op}
 	for i, c := range op.Columns {
 		c.Name = branches[0].columns[i].name
-		truth := !slices.ContainsFunc(branches, func(r relation) bool { return !r.columns[i].truth && r.columns[i].T != types.Null })
-		rel.columns = append(rel.columns, &column{Column: c, name: c.Name, truth: truth})
+		rel.columns = append(rel.columns, &column{Column: c, name: c.Name})
 	}
 	if distinct == len(branches) {
 		rel.node = &plan.Distinct{Input: op, Keys: op.Columns}

@@ -122,9 +122,6 @@ func (t translator) comparison(e *sqlparser.ComparisonExpr) (expr.Expr, error) {
 		}
 	case sqlparser.LikeStr:
 		all := append(t.operands(e.Left, e.Right, e.Escape), nil)
-		if escape, ok := all[2].(*expr.Literal); ok && escape.Value == "%" { // MySQL then has no wildcard for any text
-			return nil, sqlerr.Unsupported.New("ESCAPE '%%' is not supported; choose another character")
-		}
 		return t.build.Like(all[0], all[1], all[2])
 	case sqlparser.RegexpStr:
 		return t.builtIn("regexp_like", e.Left, e.Right)
@@ -150,10 +147,6 @@ func (t translator) binary(e *sqlparser.BinaryExpr) (expr.Expr, error) {
 		return t.shift(e.Left, interval.Expr, interval.Unit, op == expr.Minus)
 	} else if interval, ok := e.Left.(*sqlparser.IntervalExpr); ok && op == expr.Plus {
 		return t.shift(e.Right, interval.Expr, interval.Unit, false)
-	} else if sum, ok := e.Left.(*sqlparser.BinaryExpr); ok {
-		if _, ok := sum.Left.(*sqlparser.IntervalExpr); ok { // MySQL would add it last
-			return nil, sqlerr.Unsupported.New("Arithmetic after INTERVAL ... + date is not supported; write date + INTERVAL ...")
-		}
 	}
 	switch op {
 	case expr.Plus, expr.Minus, expr.Times, expr.Divide, expr.Remainder:
@@ -189,6 +182,11 @@ func (t translator) unary(e *sqlparser.UnaryExpr) (expr.Expr, error) {
 		return t.build.Bits("~", t.operandAs(e.Expr, types.LongBlob, expr.InArithmetic)), nil
 	case "!":
 		return expr.Negate(t.condition(e.Expr)), nil
+	case parse.National:
+		if text := t.operand(e.Expr); !types.IsBinaryType(text.Type()) {
+			return text, nil
+		}
+		return t.introduced("utf8mb4", e.Expr)
 	case "binary":
 		return t.build.ConvertString(t.operandAs(e.Expr, types.LongBlob, expr.AsSent), sql.Collation_binary, -1)
 	default:

@@ -18,7 +18,6 @@ type column struct {
 	name   string
 	source *source // nil if no table's name can qualify it
 	hidden bool    // * leaves it out
-	truth  bool    // a query computes it as a condition
 
 	// These are set if it is simply a column of a stored or virtual table.
 	table   plan.Table
@@ -187,6 +186,9 @@ func (b *binder) resolveIn(s *scope, name *sqlparser.ColName, fromSubquery bool)
 	}
 	switch q.clause {
 	case inGroupBy, inHaving, inOrderBy, inWindow:
+		if !fromSubquery {
+			s.meanings.noteAlias(name, q.itemNamed(name))
+		}
 		return b.useItem(q, q.itemNamed(name))
 	case inFieldList:
 		if fromSubquery { // which sees the aliases that come before it

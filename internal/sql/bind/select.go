@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -50,6 +51,7 @@ type block struct {
 type item struct {
 	*column
 	value    expr.Expr
+	ast      *sqlparser.AliasedExpr // nil if it comes from a *
 	aliased  bool
 	windowed bool // it holds a window function
 	early    bool // HAVING or a window reads it, so it is computed before them
@@ -87,10 +89,10 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 	for _, window := range q.windows {
 		window.Input, node = node, window
 	}
-	beforeSort, afterLimit := q.assignments(false), []plan.Assignment(nil)
-	if !ast.QueryOpts.Distinct {
-		beforeSort, afterLimit = q.splitAroundSort(order)
+	if ast == b.toClient {
+		q.showOwnPlaces()
 	}
+	beforeSort, afterLimit := q.splitAroundSort(order)
 	rel := relation{node: project(node, beforeSort), from: s}
 	for _, it := range q.items {
 		rel.columns = append(rel.columns, it.column)
@@ -108,12 +110,29 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 	return rel
 }
 
+// showOwnPlaces is for the block whose rows go to the client.
+func (q *block) showOwnPlaces() {
+	for _, it := range q.items {
+		if shown := expr.WithOwnPlaces(it.value); shown != it.value && !it.early && !it.Materialized && len(q.windows) == 0 && !q.ast.QueryOpts.Distinct {
+			it.value, it.T = shown, shown.Type()
+		}
+	}
+}
+
 // splitAroundSort holds back a select list that has effects, such as @rank := @rank + 1, so that they happen
 // only for the rows that are returned, and in their order. What the sort reads is computed first. If that, or
 // HAVING, uses a variable which the statement assigns, nothing is held back, as the items may rely on each other.
 // To fail on a bad value, as the storedItems do, is such an effect.
 func (q *block) splitAroundSort(order []plan.SortKey) (beforeSort, afterLimit []plan.Assignment) {
 	all, stored := q.assignments(false), q.storedItems()
+	if q.ast.QueryOpts.Distinct {
+		for i, a := range all {
+			if stored.Has(a.ID) && q.ast.Limit == nil { // so every row must have the value that is stored
+				all[i].Value = expr.Strictly(a.Value)
+			}
+		}
+		return all, nil
+	}
 	hasEffects := slices.ContainsFunc(all, func(a plan.Assignment) bool { return expr.Volatile(a.Value) })
 	if stored.Empty() && (!hasEffects || len(order) == 0 && q.ast.Limit == nil) {
 		return all, nil
@@ -244,27 +263,17 @@ func (b *binder) selectItem(s *scope, ast *sqlparser.AliasedExpr) *item {
 	if s.block.nesting == 1 && !b.changes && s.into == nil {
 		b.contexts.show(ast.Expr, expr.ToClient)
 	}
-	it := &item{column: &column{}, value: b.scalar(s, ast.Expr), aliased: !ast.As.IsEmpty()}
+	it := &item{column: &column{}, value: b.scalar(s, ast.Expr), ast: ast, aliased: !ast.As.IsEmpty()}
 	if c := b.columnNamed(s, ast.Expr, it.value); c != nil {
 		*it.column = *c
 	}
 	if it.aliased || it.source == nil || !system.SameName(it.source.database, sql.InformationSchemaDatabaseName) {
 		it.name = cmp.Or(ast.As.String(), itemName(ast)) // MySQL 8.0 names those of information_schema in capitals, however they are written
 	}
-	it.truth = b.isTruth(s, ast.Expr, it.value)
 	var defined []plan.Assignment // the block makes its own list, once grouping has had its say
 	it.Column = b.asColumn(&defined, it.name, it.value)
 	it.windowed = plan.Reads(it.value).Meets(s.block.windowColumns())
 	return it
-}
-
-// isTruth reports whether the value of ast is a condition, or only passes on one that a query has computed.
-func (b *binder) isTruth(s *scope, ast sqlparser.Expr, value expr.Expr) bool {
-	if subquery, ok := value.(*plan.Subquery); ok && subquery.Truth {
-		return true
-	}
-	c := b.columnNamed(s, ast, value)
-	return c != nil && c.truth || expr.IsCondition(value)
 }
 
 // columnNamed returns the column that ast, which has been bound to value, merely names. It returns nil if there is none.
@@ -292,6 +301,10 @@ func itemName(ast *sqlparser.AliasedExpr) string {
 			return strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], "")
 		} else if e.Type == sqlparser.ValArg {
 			return "?"
+		}
+	case *sqlparser.UnaryExpr:
+		if e.Operator == parse.National {
+			return itemName(&sqlparser.AliasedExpr{Expr: e.Expr})
 		}
 	case *sqlparser.NullVal:
 		return "NULL"
@@ -370,11 +383,18 @@ func (b *binder) useItem(q *block, it *item) expr.Expr {
 		fail(errMisplacedGroup.New("Invalid use of group function"))
 	case beforeGrouping:
 		return q.writtenOut(it.value)
+	case !it.Materialized && q.isReadAnew(it.value):
+		return it.value
 	case q.clause == inHaving || q.inWindow:
 		q.computeEarly(it)
 	}
 	b.owners[it.ID] = q
 	return it.Column
+}
+
+// isReadAnew reports whether an alias must stand for its expression, whose number its value would not tell.
+func (q *block) isReadAnew(e expr.Expr) bool {
+	return expr.HidesNumber(e) && !expr.Contains(e, isSubquery) && !slices.ContainsFunc(q.keys, func(key expr.Expr) bool { return key == e || expr.Same(key, e) })
 }
 
 // writtenOut refuses an expression that a subquery has tied to the select list.

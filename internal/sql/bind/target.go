@@ -155,11 +155,7 @@ func (b *binder) value(s *scope, t *target, ordinal int, ast sqlparser.Expr) exp
 		t.refuseValueFor(ordinal)
 	}
 	s.block.clause = inFieldList
-	value := b.scalar(s, b.contexts.expect(ast, t.Table.Schema().Columns[ordinal].Type, expr.AsSent))
-	if types.IsJSON(t.Table.Schema().Columns[ordinal].Type) && b.isTruth(s, ast, value) {
-		return expr.ConditionAsBoolean(must(expr.Condition(value)))
-	}
-	return value
+	return b.scalar(s, b.contexts.expect(ast, t.Table.Schema().Columns[ordinal].Type, expr.AsSent))
 }
 
 // set binds one assignment of an UPDATE or an upsert.

@@ -144,10 +144,31 @@ func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 		b.returningFound(outer, w, t, ast.Returning)
 	}
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
-	if limit, ok := w.Input.(*plan.Limit); ok && ast.Limit != nil && limit.Offset == nil && len(w.Targets) == 1 && must(w.Targets[0].Table.CascadesToItself(b.ctx)) {
+	if limit, ok := w.Input.(*plan.Limit); ok && ast.Limit != nil && limit.Offset == nil && len(w.Targets) == 1 &&
+		indexGivesOrder(targets[0], ast.OrderBy) && must(w.Targets[0].Table.CascadesToItself(b.ctx)) {
 		w.Limit, limit.Advisory = limit, true
 	}
 	b.out.Root = outer.defineCTEs(w)
+}
+
+// indexGivesOrder reports whether MySQL may read a table in some order without a sort.
+func indexGivesOrder(found *source, order sqlparser.OrderBy) bool {
+	var table plan.Table
+	var ordinals []int
+	for _, key := range order {
+		name, isName := unwrap(key.Expr).(*sqlparser.ColName)
+		if !isName {
+			return false
+		}
+		c := tables{[]*source{found}, found.columns}.find(name, inOrderBy)
+		if c == nil || c.table == nil {
+			return false
+		}
+		table, ordinals = c.table, append(ordinals, c.ordinal)
+	}
+	return table == nil || slices.ContainsFunc(table.Schema().Indexes, func(ix *plan.Index) bool {
+		return !slices.ContainsFunc(ordinals, func(i int) bool { return !slices.Contains(ix.Parts, i) })
+	})
 }
 
 func deleteTargets(visible tables, names sqlparser.TableNames) (targets []*source) {

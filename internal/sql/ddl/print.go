@@ -110,7 +110,7 @@ func (p printer) unary(e *sqlparser.UnaryExpr) string {
 		return p.format("cast(%s as binary)", e.Expr)
 	case operator == "!":
 		return p.format("(not %s)", e.Expr)
-	case operator == "+":
+	case operator == "+", operator == parse.National:
 		return p.expr(e.Expr)
 	case operator[0] != '_':
 		return p.format("%s(%s)", operator, e.Expr)

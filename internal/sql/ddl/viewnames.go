@@ -46,7 +46,23 @@ func explicit(st *parse.Statement, m *bind.Meanings) parse.Edits {
 	for item, name := range m.Renamed {
 		addAlias(st.Places[item], name, edits)
 	}
+	writeOutAliases(st, m.Aliases, edits)
 	return edits
+}
+
+// writeOutAliases goes through the text in order, since an expression that it copies may have had one written out.
+func writeOutAliases(st *parse.Statement, aliases map[*sqlparser.ColName]*sqlparser.AliasedExpr, edits parse.Edits) {
+	for _, name := range slices.SortedFunc(maps.Keys(aliases), func(a, b *sqlparser.ColName) int { return st.Places[a].Start - st.Places[b].Start }) {
+		from, within := st.Places[&aliases[name].As], parse.Edits{}
+		for at, text := range edits {
+			if from.Start <= at.Start && at.Start < from.End {
+				within[parse.Extent{Start: at.Start - from.Start, End: at.End - from.Start}] = text
+			}
+		}
+		if at := st.Places[name]; edits[at] == "" {
+			edits[at] = "(" + within.Apply(st.Text[from.Start:from.End]) + ")"
+		}
+	}
 }
 
 // writeOutJoins keeps USING beside a FULL JOIN, whose merged column belongs to neither table.

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/timespan"
@@ -304,7 +305,7 @@ func (c column) listedDefault(ctx *sql.Context) (any, error) {
 	case clockDefault:
 		return c.clock(), nil
 	case computedDefault:
-		return unenclosed(c.Default), nil
+		return unenclosed(parse.WithIntroducers(c.Default)), nil
 	case constantDefault:
 		text, err := c.constant(ctx)
 		if sqltypes.IsBinary(c.t.Type()) && text != "" {

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // This file has the listings of databases, tables, columns, indexes and constraints.
@@ -74,7 +75,7 @@ var tableColumns = &listing{
 			}
 			rows = append(rows, slices.Concat(
 				row{theCatalog, o.in.name, o.name, c.Name, i + 1, value, yesOrNo(c.Nullable)}, c.typeValues(),
-				row{choose(o.Table != nil, c.key(), ""), c.extra(o.in.ctx.Query()), strings.Join(privileges, ","), c.Comment, unenclosed(c.Generated), srid}))
+				row{choose(o.Table != nil, c.key(), ""), c.extra(o.in.ctx.Query()), strings.Join(privileges, ","), c.Comment, unenclosed(parse.WithIntroducers(c.Generated)), srid}))
 		}
 		return rows, o.passOverInvalid(err)
 	},
@@ -207,7 +208,7 @@ var checkConstraints = &listing{
 	columns: columns("CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME CHECK_CLAUSE:text"),
 	ofObject: ofTables(func(o *object, def *catalog.Table) (rows []row, _ error) {
 		for _, check := range checksInOrder(def) {
-			rows = append(rows, row{theCatalog, o.in.name, check.Name, enclosed(check.Expression)}) // Rails strips the parentheses unseen
+			rows = append(rows, row{theCatalog, o.in.name, check.Name, enclosed(parse.WithIntroducers(check.Expression))}) // Rails strips the parentheses unseen
 		}
 		return rows, nil
 	}),

@@ -169,7 +169,7 @@ func (c *jsonColumn) fallBack(x *execution, e expr.Expr) (any, error) {
 }
 
 func (c *jsonColumn) convert(x *execution, v any) (any, error) {
-	if types.IsJSON(c.Type) {
+	if types.IsJSON(c.Type) && v != nil {
 		return types.JSONDocument{Val: v}, nil
 	}
 	v = document.Scalar(v)

@@ -19,16 +19,6 @@ type Session interface {
 	CreateSpillFile() (*spill.File, error)
 	// Trips returns how often the session has waited for the store.
 	Trips() int64
-	// Mark notes all that expressions can read of the session. Until forget is called, asMarked
-	// calls f with the session as it is now, and then puts back what has changed meanwhile.
-	Mark() (asMarked func(f func() error) error, forget func())
-}
-
-func (x *execution) markSession() (asMarked func(f func() error) error, forget func()) {
-	if x.session == nil {
-		return func(f func() error) error { return f() }, func() {}
-	}
-	return x.session.Mark()
 }
 
 func (x *execution) trips() int64 {

@@ -10,9 +10,6 @@ func (c *compiler) sort(n *plan.Sort, above, below plan.ColumnSet) operator {
 	top := n.Top
 	if top == c.statement.CountsFoundRows {
 		top = nil
-	} else if top != nil && top.Advisory {
-		c.repeated = true
-		return sortedInBatches(c.compileWhole(n.Input, below), sortKeyOf(n.Keys), outputsIn(n.Input, above), top)
 	}
 	return sorted(c.compileWhole(n.Input, below), sortKeyOf(n.Keys), outputsIn(n.Input, above), top)
 }
@@ -42,61 +39,6 @@ func sorted(input operator, keys keyMaker, kept columns, top *plan.Limit) operat
 			return err
 		}
 		return s.each(kept.yielder(x, yield))
-	}
-}
-
-// spareRows is how many rows beyond an advisory limit the first batch has.
-const spareRows = 64
-
-// sortedInBatches yields all of its input's rows in order, but holds only a batch of them. It runs the input
-// again for each batch, so that must yield the same rows every time, and no two that differ may have one key.
-func sortedInBatches(input operator, keys keyMaker, kept columns, likely *plan.Limit) operator {
-	batchEnded := &stop{"a sort"}
-	return func(x *execution, yield func() error) error {
-		_, size, err := limitOf(x, likely)
-		if err != nil {
-			return err
-		}
-		s := newSorter(x, len(kept))
-		defer s.close()
-		var key []byte
-		var row []any
-		var done string // the last key of the batch before
-		gather := func() error {
-			return input(x, func() (err error) {
-				key, err = keys.append(x, key[:0])
-				if err != nil || string(key) <= done || !s.wants(key) {
-					return err
-				}
-				row = kept.save(x, row[:0])
-				return s.add(key, row)
-			})
-		}
-		asAtFirst, forget := x.markSession() // which a trigger may change between two readings
-		defer forget()
-		for size += spareRows; ; size *= 4 {
-			s.top = size
-			if done == "" {
-				err = gather()
-			} else {
-				err = asAtFirst(func() error { return x.Silently(gather) })
-			}
-			if err != nil {
-				return err
-			}
-			err = s.each(func(key []byte, row []any) error {
-				if s.cutoff != nil && string(key) > *s.cutoff { // it was spilled before rows that precede it were dropped
-					return batchEnded
-				}
-				kept.restore(x, row)
-				return yield()
-			})
-			if err := batchEnded.caught(err); err != nil || s.cutoff == nil {
-				return err
-			}
-			done = *s.cutoff
-			s.close()
-		}
 	}
 }
 

@@ -231,7 +231,12 @@ type extreme struct {
 }
 
 func newExtreme(direction int) func(*Aggregate) Accumulator {
-	return func(a *Aggregate) Accumulator { return &extreme{order: OrderOf(a.T), direction: direction} }
+	return func(a *Aggregate) Accumulator {
+		if types.IsTimestampType(a.T) { // it compares, and does not sort: see instantOrder
+			return &extreme{order: timeOrder{}, direction: direction}
+		}
+		return &extreme{order: OrderOf(a.T), direction: direction}
+	}
 }
 
 func (e *extreme) Add(env *Env, args []any) error {

@@ -105,11 +105,12 @@ func withoutDocuments(operands ...Expr) []Expr {
 	return operands
 }
 
-// documentAsScalar does not warn of a document that is no number, just as no other comparison of documents does.
-// A warning would fail a strict write, or not, by whether its plan happened to reach that row.
 var documentAsScalar = &Function{Name: "cast", Eval: func(a *Arguments) any {
 	if kindOf(a.call.t) == kindText {
 		return a.Text(0)
+	}
+	if _, misfit := a.at(0).storedNumber("double"); misfit != nil {
+		a.Env.warn(errDocumentIsNoNumber.Number, "Invalid JSON value for CAST to DOUBLE from %.200s", a.call.args[0])
 	}
 	return a.at(0).convert(nil, a.call.t)
 }}

@@ -52,10 +52,19 @@ func numeric(e Expr) Expr {
 
 // term is numeric, but a YEAR or a BIT is unsigned, so that a result below 0 fails. A table may have kept such a result, and must still compute it.
 func (b *Builder) term(e Expr) Expr {
-	if k := kindOf(e.Type()); (k == kindYear || k == kindBit) && !b.InTable {
+	if k := kindOf(e.Type()); (k == kindYear || k == kindBit || isYearOfDate(e)) && !b.InTable {
 		return coerce(e, types.Uint64)
 	}
 	return numeric(e)
+}
+
+// isYearOfDate reports whether e is YEAR(), whose type is YEAR in MySQL.
+func isYearOfDate(e Expr) bool {
+	if column, ok := e.(*Column); ok {
+		return isYearOfDate(column.Of)
+	}
+	c, ok := e.(*call)
+	return ok && c.name() == "year"
 }
 
 // textAsDecimal is for DIV, which keeps all the digits of a string.
@@ -250,7 +259,7 @@ func (a *arithmetic) ofDecimals(x, y *apd.Decimal) (_ any, fits bool) {
 
 // ownPlaces returns the places that a decimal is computed and stored with. Whatever is made from a placeholder is shown with more: see fullDecimal.
 func ownPlaces(d *apd.Decimal, t sql.Type) int {
-	if scale := scaleOf(t); scale < maxScale {
+	if scale := scaleOf(t); scale < maxScale && !isUnpadded(t) {
 		return max(scale, int(-d.Exponent))
 	}
 	return max(0, int(-d.Exponent))
@@ -315,7 +324,7 @@ func (b *Builder) Bits(op string, operands ...Expr) Expr {
 	}
 	operands = slices.Clone(operands)
 	for i, e := range operands {
-		operands[i] = asNumber(e, types.Uint64)
+		operands[i] = b.withinBigint(asNumber(e, types.Uint64))
 	}
 	compute := bitOperators[op]
 	f := &Function{Name: op, Eval: func(a *Arguments) any {

@@ -45,6 +45,28 @@ func lossOf(e Expr) loss {
 	return 0
 }
 
+// HidesNumber reports whether e is an IF or a CASE that has given a date, a time or a member another type, and has no effect.
+func HidesNumber(e Expr) bool {
+	_, isColumn := e.(*Column)
+	return !isColumn && lossOf(e)&losesAll != 0 && !Volatile(e)
+}
+
+// membersOf returns the ENUM or the SET that every result of a choice has, or nil.
+func membersOf(e Expr) (t sql.Type) {
+	c, ok := e.(*choice)
+	if !ok || !every(c.written, kind.hasMembers) {
+		return nil
+	}
+	for _, result := range c.written {
+		if own := result.Type(); t == nil && own != types.Null {
+			t = own
+		} else if own != types.Null && !own.Equals(t) {
+			return nil
+		}
+	}
+	return t
+}
+
 // lossOfChoice takes the results as they were written, and the type that they have in common.
 func lossOfChoice(results []Expr, t sql.Type) (all loss) {
 	for _, e := range results {
@@ -78,6 +100,9 @@ func asNumber(e Expr, to sql.Type) Expr {
 	case *shared:
 		return &shared{e.operand, asNumber(e.body, to), e.mention}
 	case *Column:
+		if members := membersOf(e.Of); members != nil {
+			return backToMembers(e, members)
+		}
 		return apply(lostNumber, to, e)
 	case *UserVariable:
 		if wanted == losesFractions {
@@ -86,6 +111,24 @@ func asNumber(e Expr, to sql.Type) Expr {
 	}
 	return apply(wholePart, types.Float64, e)
 }
+
+// withinBigint is for an operand that is read as an integer. As in MySQL, a computed double
+// that is beyond a BIGINT then fails, though one that is given or stored becomes the nearest.
+func (b *Builder) withinBigint(e Expr) Expr {
+	c, isCall := e.(*call)
+	_, computes := e.(*arithmetic)
+	if b.InTable || kindOf(e.Type()) != kindFloat || !computes && (!isCall || c.letters == "" && c.f != negation) {
+		return e
+	}
+	return apply(checkBigint, types.Float64, e).printedAs("%s")
+}
+
+var checkBigint = &Function{Name: "within_bigint", Eval: func(a *Arguments) any {
+	if f := a.Float(0); math.MinInt64 <= f && f < math.MaxInt64 {
+		return f
+	}
+	return a.Fail(errOverflow(types.Int64, a.call))
+}}
 
 var withAnyFraction = decimalType(maxPrecision, 0, true)
 

@@ -127,6 +127,8 @@ func (b *Builder) Convert(e Expr, to sql.Type) Expr {
 		c.args[0] = e
 	} else if kindOf(to) == kindYear {
 		c.args[0] = asNumber(e, types.Int64)
+	} else if kindOf(to).isInteger() {
+		c.args[0] = b.withinBigint(c.args[0])
 	}
 	switch k := kindOf(to); {
 	case k == kindJSON:
@@ -155,7 +157,8 @@ var (
 	}}
 	castToUnsigned = &Function{Name: "cast_unsigned", Eval: func(a *Arguments) any {
 		n := a.whole(0)
-		n, _ = n.clamp(64, !n.negative)
+		_, isDouble := a.at(0).number().(float64) // which MySQL makes a signed integer first
+		n, _ = n.clamp(64, !n.negative && !isDouble)
 		return n.bits()
 	}}
 	castToFloat32 = &Function{Name: "cast_float", Eval: func(a *Arguments) any {

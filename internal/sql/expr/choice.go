@@ -277,6 +277,34 @@ func Shown(e Expr) Expr {
 	return e
 }
 
+// WithOwnPlaces is Shown for a value that no temporary table holds on its way. An IF or a CASE of decimals
+// then shows the result that it chooses with the places which that has, so IF(c, price, 0) may be 0 and not 0.00.
+func WithOwnPlaces(e Expr) Expr {
+	if s, ok := e.(*shared); ok && kindOf(e.Type()) == kindDecimal {
+		return &shared{s.operand, WithOwnPlaces(s.body), s.mention}
+	}
+	c, ok := e.(*choice)
+	if !ok || !c.showsOwnPlaces() {
+		return e
+	}
+	shown := c.WithChildren(slices.Clone(c.operands)).(*choice)
+	shown.t = unpadded(c.t.(sql.DecimalType))
+	for i, result := range c.results() {
+		if widened, ok := result.(*call); ok && widened.f == coercion && !widened.written {
+			result = widened.args[0]
+		}
+		if result = WithOwnPlaces(result); !isUnpadded(result.Type()) {
+			result = coerce(result, decimalType(maxPrecision, scaleOf(result.Type()), false)).printedAs("%s")
+		}
+		shown.operands[min(2*i+1, len(c.operands)-1)] = result
+	}
+	return shown
+}
+
+func (c *choice) showsOwnPlaces() bool {
+	return !c.coalesces && !c.isNumbers && kindOf(c.t) == kindDecimal
+}
+
 // Stored returns e as a temporary table holds it. That is Shown, but the MIN or MAX of an ENUM or a SET,
 // which is text until then, has the type of its column again, and so sorts and adds by its number.
 func Stored(e Expr) Expr {
@@ -284,10 +312,15 @@ func Stored(e Expr) Expr {
 	if !ok || column.Extreme == nil {
 		return Shown(e)
 	}
+	return backToMembers(e, column.Extreme)
+}
+
+// backToMembers takes text that was made of an ENUM or a SET.
+func backToMembers(e Expr, members sql.Type) Expr {
 	return apply(&Function{Name: "as_members", Eval: func(a *Arguments) any {
 		v, _ := a.at(0).storeMember(a.call.t) // the value that stands for an error stays that
 		return v
-	}}, column.Extreme, e).printedAs("%s")
+	}}, members, e).printedAs("%s")
 }
 
 // WithoutMembers returns an ENUM or a SET as its text, which is how a function yields one, and anything else as it is.

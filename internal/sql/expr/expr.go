@@ -64,8 +64,8 @@ type Env struct {
 	// Text that exceeds its character set must then give what it always has: see value.raw, stringOrder.in and Recheck.
 	InTable bool
 
-	// Forgives says that a write joins tables, and writes nothing for a row that is rejected: see Selects.
-	Forgives bool
+	// Forgives has those conditions of a write that joins tables which can only keep a row from being written: see Selects.
+	Forgives []Expr
 
 	// OK is the reply to a write, once it has run.
 	OK types.OkResult

@@ -190,6 +190,8 @@ func (b *Builder) Call(name string, args ...Expr) (Expr, error) {
 	f := b.function(name)
 	if f == nil {
 		return nil, errUnknownFunction.New("FUNCTION %.64s does not exist", name)
+	} else if e, err := b.callOnBytes(name, f, args); e != nil || err != nil {
+		return e, err
 	}
 	return b.build(f, args...)
 }

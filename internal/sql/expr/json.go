@@ -21,7 +21,7 @@ var (
 	toJSON = Result{"JSON", func(d *draft) sql.Type {
 		for i, letter := range d.letters {
 			if letter == 'x' {
-				d.args[i] = ConditionAsBoolean(d.args[i])
+				d.args[i] = WithOwnPlaces(ConditionAsBoolean(d.args[i]))
 			}
 		}
 		return types.JSON
@@ -150,8 +150,7 @@ func (a *Arguments) member(i int) any {
 	if text, ok := member.(string); ok {
 		a.Fail(checkUnicode(text))
 	} else if typed, ok := member.(document.Typed); ok && types.IsTimestampType(a.at(i).t) {
-		// What a table computes must not change with the cluster's version.
-		if session, ok := a.Env.Ctx.Session.(Upgraded); ok && session.IsUpgraded() && !a.Env.InTable {
+		if session, ok := a.Env.Ctx.Session.(Upgraded); a.Env.InTable || ok && session.IsUpgraded() { // a table's values must not change with that
 			return document.Typed{Type: document.Timestamp, Value: typed.Value}
 		}
 	}

@@ -107,13 +107,13 @@ const (
 	maxScale     = types.DecimalTypeMaxScale
 )
 
-// decimalTypes has two instances of each DECIMAL. They are alike but for their identity: the
-// values of the second may have more places than its scale, as those of a quotient do.
-var decimalTypes = sync.OnceValue(func() *[maxPrecision + 1][maxScale + 1][2]sql.Type {
-	var all [maxPrecision + 1][maxScale + 1][2]sql.Type
+// decimalTypes has three instances of each DECIMAL. They are alike but for their identity: the
+// values of the second may have more places than its scale, as those of a quotient do. For the third, see unpadded.
+var decimalTypes = sync.OnceValue(func() *[maxPrecision + 1][maxScale + 1][3]sql.Type {
+	var all [maxPrecision + 1][maxScale + 1][3]sql.Type
 	for precision := 1; precision <= maxPrecision; precision++ {
 		for scale := range min(precision, maxScale) + 1 {
-			for i := range 2 {
+			for i := range 3 {
 				all[precision][scale][i] = types.MustCreateColumnDecimalType(uint8(precision), uint8(scale))
 			}
 		}
@@ -129,6 +129,14 @@ func decimalType(whole, scale int, hiddenPlaces bool) sql.Type {
 		return pair[1]
 	}
 	return pair[0]
+}
+
+// unpadded returns the like of a type whose values are shown with just the places that they have.
+func unpadded(d sql.DecimalType) sql.Type { return decimalTypes()[d.Precision()][d.Scale()][2] }
+
+func isUnpadded(t sql.Type) bool {
+	d, ok := t.(sql.DecimalType)
+	return ok && (t == unpadded(d) || t == longLiteral())
 }
 
 func hasHiddenPlaces(t sql.Type) bool {

@@ -188,7 +188,10 @@ const (
 
 // step is cut for a pattern. An escape at its end stands for itself.
 func (m matcher) step(pattern string) (first rune, rest string) {
-	if n := len(m.escape); n > 0 && pattern[0] == m.escape[0] && pattern[0] != '%' && len(pattern) > n && pattern[:n] == m.escape {
+	if n := len(m.escape); n > 0 && pattern[0] == m.escape[0] && strings.HasPrefix(pattern, m.escape) {
+		if len(pattern) == n {
+			n = 0
+		}
 		return m.cut(pattern[n:])
 	}
 	switch first, rest = m.cut(pattern); first {

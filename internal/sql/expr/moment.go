@@ -269,6 +269,9 @@ func (x value) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
 
 // span is anySpan, with a warning and the nearest TIME if the value is not quite one.
 func (x value) span(env *Env) (time.Duration, bool) {
+	if n, isUnsigned := x.v.(uint64); isUnsigned && kindOf(x.t) == kindUnsigned { // whose sign MySQL overlooks here
+		x = value{int64(n), types.Int64}
+	}
 	span, ok, trailing := x.anySpan(env)
 	if !ok || trailing || span.Abs() > timespan.Max {
 		env.warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%.128s'", x.text())

@@ -95,7 +95,7 @@ func (p Padding) Altered(env *Env, v any, from, to sql.Type) (_ any, _ sql.Type,
 			v, err = Store(env, whole[:strings.IndexAny(whole+".", ".eE")], types.LongText, types.Uint64)
 		}
 		from = types.Uint64
-	case types.IsJSON(to) && (types.IsEnum(from) || types.IsSet(from)): // a member is read as a document
+	case target == kindJSON && source != kindBit && source.isNumber(): // its text is read as a document
 		v, from = p.spelled(v, from)
 	case source == kindBit && types.IsText(to) && !types.IsTextBlob(to):
 		from = types.Uint64
@@ -237,8 +237,13 @@ const padNumber = "pad_number"
 func (b *Builder) asText(e Expr) Expr {
 	if v, ok := e.(*UserVariable); ok {
 		return b.variableAsText(v)
+	} else if shown := WithOwnPlaces(e); shown != e {
+		return shown
 	}
 	padding := PaddingOf(e)
+	if padding == (Padding{}) && e.Type().Type() == sqltypes.Float32 && hasAllDigits(e) {
+		return coerce(e, types.Float64).printedAs("%s")
+	}
 	if padding == (Padding{}) && e.Type().Type() != sqltypes.Float32 {
 		return e
 	}
@@ -246,6 +251,24 @@ func (b *Builder) asText(e Expr) Expr {
 	padded := apply(f, stringType(b.connection(), max(padding.Width, widthOf(e)+padding.Places)), e).printedAs("%s")
 	padded.level = ofNumber
 	return padded
+}
+
+// hasAllDigits reports whether MySQL computes a FLOAT as a DOUBLE, and so does not cut its text to six digits.
+func hasAllDigits(e Expr) bool {
+	switch e := e.(type) {
+	case *Column:
+		_, isExtreme := e.Of.(*Column)
+		return e.Computed && !e.Materialized && (isExtreme || hasAllDigits(e.Of))
+	case *choice:
+		return e.coalesces
+	case *call:
+		return e.name() == "greatest" || e.name() == "least"
+	case *once:
+		return hasAllDigits(e.operand)
+	case interface{ Result() Expr }:
+		return true
+	}
+	return false
 }
 
 // compareFixed compares two numbers that both have fixed places, of which one is floating-point. They are

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"encoding/json"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -43,6 +44,7 @@ const (
 	InArithmetic // by arithmetic, which takes a date for a number
 	InChoice     // by COALESCE or GREATEST
 	InBranch     // of IF or CASE, which show a decimal with its own places
+	InNullIf     // which is InBranch, but a date stays one, and text that is no time stays text
 	InCast       // by something that takes any type, and itself warns of a bad value
 	AsSent       // to a column, say, which converts it by its own rules. The type only describes the placeholder.
 )
@@ -58,8 +60,12 @@ const (
 
 func (h *Placeholder) staysText() bool {
 	wanted := kindOf(h.T)
-	return h.Role == InBranch && wanted != kindJSON && (h.Shown == AsText || h.Shown == ToClient && (wanted == kindDecimal || wanted == kindBit))
+	return h.Role == InNullIf && wanted.isTemporal() ||
+		h.Role.IsBranch() && wanted != kindJSON && (h.Shown == AsText || h.Shown == ToClient && (wanted == kindDecimal || h.isOfColumn()))
 }
+
+// IsBranch reports whether the value is passed on as it is, if it is chosen.
+func (r Role) IsBranch() bool { return r == InBranch || r == InNullIf }
 
 // outcome is what reading has done with a value.
 type outcome uint8
@@ -167,25 +173,31 @@ func (p *Param) Takes(ctx *sql.Context, v any, t sql.Type) (_ any, changed, ok b
 
 // valueType is T, unless only a column can have that.
 func (c Context) valueType() sql.Type {
-	if k := kindOf(c.T); k == kindYear || k == kindBit {
+	if c.isOfColumn() {
 		return types.Uint64
 	}
 	return c.T
 }
 
-func (h *Placeholder) read(ctx *sql.Context, x value) (_ value, did outcome) {
+// isOfColumn reports whether T is a YEAR or a BIT. MySQL leaves a string beside one unread until a number is wanted.
+func (c Context) isOfColumn() bool { return kindOf(c.T) == kindYear || kindOf(c.T) == kindBit }
+
+func (h *Placeholder) read(ctx *sql.Context, x value) (value, outcome) {
 	switch {
 	case h.Role == AsSent:
 		return x, 0
 	case x.v == nil:
 		return value{nil, h.typeOfNull()}, 0
-	case h.T == nil && kindOf(x.t).isString():
+	case kindOf(x.t).isString() && (h.T == nil || h.isOfColumn() && h.staysText()):
 		return x, 0
 	case h.T == nil:
 		return value{x.v, h.withAllPlaces(x)}, overrules
 	}
-	sent := x
-	x, did = h.convert(ctx, x)
+	return h.readInContext(ctx, x)
+}
+
+func (h *Placeholder) readInContext(ctx *sql.Context, sent value) (value, outcome) {
+	x, did := h.convert(ctx, sent)
 	becameText := kindOf(sent.t) == kindBytes && kindOf(x.t) == kindText // which counts as widening
 	switch {
 	case becameText && h.Overruled:
@@ -211,7 +223,7 @@ func (h *Placeholder) read(ctx *sql.Context, x value) (_ value, did outcome) {
 func (c Context) typeOfNull() sql.Type {
 	if c.T == nil || c.Role == InComparison || !kindOf(c.T).isNumber() && !kindOf(c.T).isTemporal() {
 		return types.Null
-	} else if c.Role == InBranch && kindOf(c.T) == kindDecimal {
+	} else if c.Role.IsBranch() && kindOf(c.T) == kindDecimal {
 		return decimalType(maxPrecision, 0, false)
 	}
 	return c.valueType()
@@ -232,18 +244,26 @@ func (c Context) convert(ctx *sql.Context, x value) (value, outcome) {
 	case wanted.isTemporal() && !kindOf(x.t).isTemporal():
 		return c.convertTime(ctx, x)
 	case !isString:
-	case wanted == kindYear && c.Role == InComparison:
-		if n, did := x.asNumberOf(wanted); did != converted || n.float(nil) != 0 { // a zero stays text: '00' is 2000, and '0000' is not
-			return n, did
-		}
 	case wanted.isNumber():
-		return x.asNumberOf(wanted)
-	case wanted == kindJSON && (c.Role == InChoice || c.Role == InBranch) && json.Valid(asBytes(text)):
+		return c.convertNumber(x)
+	case wanted == kindJSON && (c.Role == InChoice || c.Role.IsBranch()) && json.Valid(asBytes(text)):
 		return x, needsCast // MySQL passes other text on unparsed, so that stays text
 	default:
 		return c.convertString(ctx, x, len(text))
 	}
 	return x, 0
+}
+
+func (c Context) convertNumber(x value) (value, outcome) {
+	n, did := x.asNumberOf(kindOf(c.T))
+	switch {
+	case did != converted:
+	case kindOf(c.T) == kindYear && c.Role == InComparison && n.float(nil) == 0: // it stays text: '00' is 2000, and '0000' is not
+		return x, 0
+	case c.isOfColumn() && (c.Role == InChoice || c.Role.IsBranch()) && !kindOf(n.t).isInteger():
+		return x, needsCast
+	}
+	return n, did
 }
 
 // asNumberOf reads a string, if all of it is a number. It is exact unless a double is wanted.
@@ -331,7 +351,7 @@ func (c Context) holds(sent kind) bool {
 
 func (c Context) widens(sent kind) bool {
 	wanted := kindOf(c.T)
-	return sent != wanted && !wanted.isInteger() && (wanted.isNumber() || sent.isTemporal() && c.Role != InArithmetic)
+	return sent != wanted && !wanted.isInteger() && (wanted.isNumber() || sent.isTemporal() && c.Role != InArithmetic && c.Role != InNullIf)
 }
 
 func (c Context) widen(ctx *sql.Context, x value) value {
@@ -344,11 +364,43 @@ func (c Context) widen(ctx *sql.Context, x value) value {
 // withAllPlaces returns the type of a time, or of a decimal among numbers, which does not depend on its digits.
 func (c Context) withAllPlaces(x value) sql.Type {
 	switch k := kindOf(x.t); {
-	case k == kindDecimal && (c.T == nil || c.Role == InBranch || hasHiddenPlaces(x.t) || magnitude(x.decimal(nil)) > maxPrecision-maxScale):
+	case k == kindDecimal && (c.T == nil || c.Role.IsBranch() || hasHiddenPlaces(x.t) || magnitude(x.decimal(nil)) > maxPrecision-maxScale):
 	case k == kindDecimal && kindOf(c.T).isNumber(), k.isTemporal():
 		return ContextOf(x.t, c.Role).T
 	}
 	return x.t
+}
+
+// countersOfBytes are the functions that count their first argument in bytes if it was sent as bytes, though it is text to all else.
+var countersOfBytes = strings.Fields("char_length character_length left right substring substr mid insert lpad rpad reverse repeat ltrim rtrim ord")
+
+// callOnBytes returns nil unless a call is of that kind.
+func (b *Builder) callOnBytes(name string, f *Function, args []Expr) (Expr, error) {
+	if len(args) == 0 || !wasSentAsBytes(args[0]) || !slices.Contains(countersOfBytes, name) {
+		return nil, nil
+	}
+	text := args[0]
+	e, err := b.build(f, append([]Expr{coerce(text, stringType(sql.Collation_binary, widthOf(text)))}, args[1:]...)...)
+	if err != nil || kindOf(e.Type()) != kindBytes {
+		return e, err
+	}
+	c := apply(sentBytes, stringType(collationOf(text.Type()), widthOf(e)), e).printedAs("%s")
+	c.level = levelOf(text)
+	return c, nil
+}
+
+var sentBytes = &Function{Name: "sent_bytes", Eval: func(a *Arguments) any { return a.Text(0) }}
+
+func wasSentAsBytes(e Expr) bool {
+	switch e := e.(type) {
+	case *Param:
+		return e.Placeholder != nil && e.Placeholder.outcome == widened && kindOf(e.T) == kindText
+	case *choice:
+		return e.coalesces && wasSentAsBytes(e.operands[0])
+	case *call:
+		return e.f == sentBytes
+	}
+	return false
 }
 
 // WithRoom returns the type of a column that later values must fit. If the column is made from a placeholder's string,

@@ -3,18 +3,20 @@ package expr
 import (
 	"iter"
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/varvedb/varve/internal/sql/icu"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 var regexpFunctions = []*Function{
-	{"regexp_like", "SS[s", compared, truthValued, nil, searching(2, (*searcher).like)},
-	{"regexp_instr", "SS[iiis", compared, 0, nil, searching(5, (*searcher).position)},
-	{"regexp_substr", "SS[iis", joined, MayBeNull, nil, searching(4, (*searcher).substring)},
-	{"regexp_replace", "SSs[iis", longText, 0, nil, searching(5, (*searcher).replace)},
+	{"regexp_like", "SS[s", withMatchType(2, compared), truthValued, nil, searching(2, (*searcher).like)},
+	{"regexp_instr", "SS[iiis", withMatchType(5, compared), 0, nil, searching(5, (*searcher).position)},
+	{"regexp_substr", "SS[iis", withMatchType(4, joined), MayBeNull, nil, searching(4, (*searcher).substring)},
+	{"regexp_replace", "SSs[iis", withMatchType(5, longText), 0, nil, searching(5, (*searcher).replace)},
 }
 
 const (
@@ -30,11 +32,26 @@ const (
 
 var errRegexpTimeout = sqlerr.Code{Number: 3699, State: "HY000"}
 
+func isMatchType(flags string) bool { return strings.Trim(flags, "cimnu") == "" }
+
+// withMatchType refuses a constant that is no match type, even if another argument is NULL.
+func withMatchType(at int, result Result) Result {
+	return Result{result.description, func(d *draft) sql.Type {
+		if at < len(d.args) && !d.b.InTable {
+			if flags, known := d.b.fold(d.args[at]); known && !isMatchType(flags.text()) {
+				d.err = sqlerr.WrongArguments.New("Incorrect arguments to %s", d.name())
+				return nil
+			}
+		}
+		return result.settle(d)
+	}}
+}
+
 // searching gives a function the searcher that it keeps for one execution.
 func searching(flagsAt int, eval func(*searcher, *Arguments) any) func(*Arguments) any {
 	return func(a *Arguments) any {
 		s := State[searcher](a.Env, a.call)
-		s.flagsAt, s.tests = flagsAt, a.call.f.Traits&truthValued != 0
+		s.flagsAt = flagsAt
 		s.ignoreCase = strings.HasSuffix(a.call.collation.Name(), "_ci")
 		return eval(s, a)
 	}
@@ -43,14 +60,13 @@ func searching(flagsAt int, eval func(*searcher, *Arguments) any) func(*Argument
 var (
 	errRegexp        = icu.Invalid
 	errRegexpIndex   = sqlerr.Code{Number: 3686, State: "HY000"}
-	replacementToken = regexp.MustCompile(`(?s)\\[uU][[:xdigit:]]{4}|\\.|\$\d?|[^\\$]+`)
+	replacementToken = regexp.MustCompile(`(?s)\\U[[:xdigit:]]{8}|\\[uU][[:xdigit:]]{4}|\\.|\$\d?|[^\\$]+`)
 )
 
 // searcher is one of the REGEXP functions, with the pattern that it last compiled.
 type searcher struct {
 	flagsAt    int // which argument has them, if the call has that many
 	ignoreCase bool
-	tests      bool // it tells only whether there is a match
 
 	source, flags string
 	compiled      *icu.Pattern
@@ -60,22 +76,24 @@ func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
 	if s.compiled != nil && source == s.source && flags == s.flags {
 		return nil
 	}
-	*s = searcher{flagsAt: s.flagsAt, ignoreCase: s.ignoreCase, tests: s.tests, source: source, flags: flags}
-	if source == "" || len(source) > maxPatternBytes || strings.Trim(flags, "cimnu") != "" {
+	*s = searcher{flagsAt: s.flagsAt, ignoreCase: s.ignoreCase, source: source, flags: flags}
+	if source == "" || len(source) > maxPatternBytes || !isMatchType(flags) {
 		return errRegexp.New("Illegal argument to a regular expression")
 	}
 	if err := a.Env.afford(min(int64(len(source))*compiledBytes, compiledLimit)); err != nil {
 		return err
 	}
 	last := strings.LastIndexAny(flags, "ci")
-	compiled, err := icu.Compile(source, icu.Flags{
+	options := icu.Flags{
 		IgnoreCase: last < 0 && s.ignoreCase || last >= 0 && flags[last] == 'i',
 		Multiline:  strings.Contains(flags, "m"), DotAll: strings.Contains(flags, "n"), UnixLines: strings.Contains(flags, "u"),
-	})
+	}
+	compiled, err := icu.Compile(source, options)
+	if err != nil && a.Env.InTable {
+		compiled, err = icu.Compile(icu.FromGo(source), options)
+	}
 	if err != nil {
 		return err
-	} else if compiled.LoopsOnNothing && !s.tests && !a.Env.InTable { // a table that an earlier release made must stay in use
-		return sqlerr.Unsupported.New("Not supported in a regular expression: to repeat what may be empty, as (a*)+ does, except in REGEXP_LIKE")
 	}
 	// The matcher has up to two threads for each step, and each has the start and the end of every group.
 	if err = a.Env.afford(2 * compiled.Steps * int64(compiled.Groups()) * 2 * 8); err == nil {
@@ -192,7 +210,11 @@ func (s *searcher) replace(a *Arguments) any {
 	groups := 0
 	template := replacementToken.ReplaceAllStringFunc(a.Text(2), func(token string) string {
 		if token[0] == '\\' && utf8.RuneCountInString(token) > 2 {
-			a.Fail(sqlerr.Unsupported.New("Not supported in a replacement: %s; write the character itself", token))
+			character, err := strconv.Unquote(`"` + token + `"`)
+			if err != nil {
+				a.Fail(sqlerr.Unsupported.New("Not supported in a replacement: %s; write the character itself", token))
+			}
+			return strings.ReplaceAll(character, "$", "$$")
 		} else if token[0] != '$' {
 			return strings.ReplaceAll(strings.TrimPrefix(token, `\`), "$", "$$")
 		} else if token == "$" || atoi(token[1:]) > s.compiled.Groups() || s.compiled.Groups() > 9 {

@@ -260,6 +260,18 @@ func WasRounded(v any, from sql.Type, stored any) bool {
 	return n.decimal(nil).Cmp(d) != 0
 }
 
+// HasMorePlaces reports whether a DECIMAL lacks places for the value of e, which it evaluates again in silence.
+func HasMorePlaces(env *Env, e Expr, than sql.Type) bool {
+	defer func(quiet bool, bad error) { env.quiet, env.badValue = quiet, bad }(env.quiet, env.badValue)
+	env.quiet = true
+	v, err := e.Eval(env)
+	if err != nil || v == nil {
+		return false
+	}
+	d := value{v, e.Type()}.decimal(nil)
+	return rescale(d, scaleOf(than), halfAway).Cmp(d) != 0
+}
+
 // RoundingNote returns the note that NoteRounding gives.
 func RoundingNote(column string, row int) *sql.Warning {
 	return &sql.Warning{Level: "Note", Code: errTruncated.Number, Message: fmt.Sprintf("Data truncated for column '%s' at row %d", column, row)}
@@ -310,7 +322,9 @@ func (x value) storeBit(env *Env, to sql.Type) (any, *Misfit) {
 	} else {
 		var whole integer
 		whole, fits, _ = x.storedWhole()
-		n = whole.bits()
+		if n = whole.bits(); kindOf(x.t) == kindFloat { // which MySQL makes a signed integer first
+			n = x.bits(nil)
+		}
 	}
 	if largest := uint64(math.MaxUint64) >> (64 - integerBits(to)); !fits || n > largest {
 		return largest, tooLong
@@ -414,9 +428,6 @@ func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 	if !r.ok {
 		env.refuseIfKept(r, x.text())
 	}
-	if kindOf(to) == kindDate && !env.InTable { // 23:59:59.5 is the next day
-		r.Time = r.Round(time.Second)
-	}
 	if kindOf(to) == kindDate { // unlike a CAST, which keeps 23:59:59.5 in its day
 		r.Time = r.Round(time.Second)
 	}
@@ -456,8 +467,12 @@ var errInvalidDocument = sqlerr.Code{Number: 3140, State: "22032"}
 
 func (x value) storeDocument(env *Env) (any, error) {
 	text, isText := asString(x.v)
-	if !isText {
+	if k := kindOf(x.t); k.hasMembers() && !env.InTable {
+		text = x.text()
+	} else if !isText && (k == kindJSON || env.InTable) {
 		return types.JSONDocument{Val: x.member()}, nil
+	} else if !isText {
+		return nil, errInvalidDocument.New("Invalid JSON text: %.100s is not a JSON text, may need CAST", x.text())
 	}
 	doc, ok, err := parseDocument(env, text)
 	if err == nil && !ok {

@@ -176,7 +176,7 @@ func (x value) text() string {
 	case []byte:
 		return encodings.BytesToString(v)
 	case *apd.Decimal:
-		if kindOf(x.t) == kindDecimal && x.t != longLiteral() {
+		if kindOf(x.t) == kindDecimal && !isUnpadded(x.t) {
 			v = rescale(v, scaleOf(x.t), halfAway)
 		}
 		return v.Text('f')

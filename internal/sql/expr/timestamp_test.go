@@ -19,7 +19,7 @@ func TestADocumentHasATimestampOnlyOnceEveryNodeCanReadOne(t *testing.T) {
 	for _, c := range []struct {
 		upgraded, inTable bool
 		want              string
-	}{{true, false, "TIMESTAMP"}, {false, false, "DATETIME"}, {true, true, "DATETIME"}} {
+	}{{true, false, "TIMESTAMP"}, {false, false, "DATETIME"}, {true, true, "TIMESTAMP"}, {false, true, "TIMESTAMP"}} {
 		ctx, session := newContext()
 		ctx.Session = versionedSession{session, c.upgraded}
 		b := &Builder{Ctx: ctx}

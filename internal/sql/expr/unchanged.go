@@ -43,14 +43,19 @@ func IsUnchanged(e Expr, column sql.Type) bool {
 			return false
 		case *call:
 			return e.keptFromOthers || !slices.Contains(functions, e.name()) && !strings.HasPrefix(e.name(), "cast_string")
-		case *Like: // see matches
-			pattern, isLiteral := e.Pattern.(*Literal)
-			return readsDocument || !isLiteral || isBeyondASCII(pattern.Value)
+		case *Like:
+			return readsDocument || e.mayHaveChanged()
 		case *choice:
-			return readsDocument || e.isNumbers
+			return readsDocument || e.isNumbers || isUnpadded(e.t)
 		}
 		return readsDocument || !isOperator(e)
 	})
+}
+
+// mayHaveChanged finds a pattern that may be beyond ASCII (see matches), and an escape that was also a wildcard.
+func (l *Like) mayHaveChanged() bool {
+	pattern, isLiteral := l.Pattern.(*Literal)
+	return !isLiteral || isBeyondASCII(pattern.Value) || strings.ContainsAny(l.matcher.escape, "%_")
 }
 
 // isStoredOtherwise finds a time that may now be rounded into the next day, and a BIT that now gives its digits.

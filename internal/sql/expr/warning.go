@@ -39,15 +39,16 @@ func WarningsGiven(s sql.Session) int {
 }
 
 var (
-	errWrongForFunction = sqlerr.Code{Number: 1411, State: "HY000"}
-	errTimeOverflow     = sqlerr.Code{Number: 1441, State: "22008"}
-	errCutByGroupConcat = sqlerr.Code{Number: 1260, State: "HY000"}
-	errBadLogarithm     = sqlerr.Code{Number: 3020, State: "2201E"}
+	errWrongForFunction   = sqlerr.Code{Number: 1411, State: "HY000"}
+	errTimeOverflow       = sqlerr.Code{Number: 1441, State: "22008"}
+	errCutByGroupConcat   = sqlerr.Code{Number: 1260, State: "HY000"}
+	errDocumentIsNoNumber = sqlerr.Code{Number: 3156, State: "22018"}
+	errBadLogarithm       = sqlerr.Code{Number: 3020, State: "2201E"}
 
 	// strictCodes are the warnings that fail a write in strict mode.
 	strictCodes = []sqlerr.Code{
 		sqlerr.DivisionByZero, sqlerr.WrongValue, errWrongForFunction, errTimeOverflow, errOutOfRange, errCutByGroupConcat, errMixedCollations,
-		errCannotConvert, errBadLogarithm,
+		errCannotConvert, errBadLogarithm, errDocumentIsNoNumber,
 	}
 )
 
@@ -106,7 +107,7 @@ func TakeBadLogarithm(env *Env) bool {
 func Selects(env *Env, condition Expr) (bool, error) {
 	before := env.badValue
 	holds, err := Holds(env, condition)
-	if !holds && env.Forgives {
+	if !holds && env.badValue != nil && slices.Contains(env.Forgives, condition) {
 		env.badValue = before
 	}
 	return holds, err
@@ -121,11 +122,4 @@ func errOverflow(t sql.Type, e Expr) error {
 // evaluating an expression ahead of its turn.
 func (env *Env) Quiet() *Env {
 	return &Env{Ctx: env.Ctx, Params: env.Params, Columns: env.Columns, Executor: env.Executor, AsIn: env.AsIn, quiet: true}
-}
-
-// Silently calls f, during which nothing warns in env. It is for evaluating again what has had its turn.
-func (env *Env) Silently(f func() error) error {
-	defer func(was bool) { env.quiet = was }(env.quiet)
-	env.quiet = true
-	return f()
 }

@@ -1,7 +1,7 @@
 // Package icu gives a regular expression the meaning that it has in ICU, which MySQL uses, or refuses it.
 //
 // A pattern is translated for Go's regexp, which matches in linear time. Its syntax cannot say where ICU's lines and
-// words end. For the few texts in which that matters, the program that Go has compiled is run here: see machine.go.
+// words end, or its loops. For the few texts in which that matters, the program that Go has compiled is run here: see machine.go.
 package icu
 
 import (
@@ -32,8 +32,6 @@ type Flags struct{ IgnoreCase, Multiline, DotAll, UnixLines bool }
 type Pattern struct {
 	Steps     int64 // for each byte of a text, about
 	LooksBack bool  // it has ^ or \b
-	// LoopsOnNothing says that it repeats what may be empty, as (a*)+ does. Whether it matches is then as in ICU, but not where.
-	LoopsOnNothing bool
 
 	source  string
 	flags   Flags
@@ -52,9 +50,32 @@ func Compile(source string, flags Flags) (*Pattern, error) {
 		return nil, err
 	}
 	p := &Pattern{source: source, flags: flags, traits: t.traits, LooksBack: t.looksBack}
-	p.Steps, p.needed, p.LoopsOnNothing = countSteps(parsed), neededBy(parsed), loopsOnNothing(parsed)
+	depth := loopsOnNothing(parsed)
+	if depth > maxLoopsOnNothing {
+		return nil, explain(&syntax.Error{Code: syntax.ErrNestingDepth})
+	}
+	p.Steps, p.needed, p.traits.loopsOnNothing = countSteps(parsed)*int64(1+depth), neededBy(parsed), depth > 0
 	p.plain, err = regexp.Compile(t.out.String())
 	return p, explain(err)
+}
+
+var goSpellings = regexp.MustCompile(`(?s)\\Q.*?(?:\\E|$)|\\[pP][A-Z]|\\.|\(\?P?<\w+>|--\]|\[\^?--`)
+
+// FromGo gives ICU's spelling to what only Go can read, such as \pL. Tables of release 0.3.0 may have such patterns.
+func FromGo(source string) string {
+	return goSpellings.ReplaceAllStringFunc(source, func(token string) string {
+		switch {
+		case token[0] == '(':
+			return "("
+		case token[0] == '[':
+			return strings.Replace(token, "-", `\-`, 1)
+		case token[0] == '-':
+			return `-\-]`
+		case len(token) == len(`\pL`) && token[1]|lowerCaseBit == 'p':
+			return token[:2] + "{" + token[2:] + "}"
+		}
+		return token
+	})
 }
 
 // explain tells what ICU may well take, such as look-around, from what is wrong in any syntax.
@@ -89,7 +110,7 @@ type Search struct {
 func (p *Pattern) In(text string) Search {
 	t, isASCII := p.traits, utf8.RuneCountInString(text) == len(text)
 	hasOddBreak := strings.Contains(text, "\r") || t.seeksLines && (strings.HasSuffix(text, "\n") || strings.ContainsAny(text, "\v\f\u0085\u2028\u2029"))
-	return Search{p, text, t.expands || (t.seeksLines || t.takesCRLF) && hasOddBreak || !isASCII && (t.seeksWords || t.folds && strings.ContainsFunc(text, expands))}
+	return Search{p, text, t.expands || t.loopsOnNothing || (t.seeksLines || t.takesCRLF) && hasOddBreak || !isASCII && (t.seeksWords || t.folds && strings.ContainsFunc(text, expands))}
 }
 
 // Matches reports whether there is any match.
@@ -215,9 +236,22 @@ func countSteps(re *syntax.Regexp) int64 {
 	return steps * int64(max(re.Min, re.Max, 1))
 }
 
-func loopsOnNothing(re *syntax.Regexp) bool {
-	loops := re.Op == syntax.OpStar || re.Op == syntax.OpPlus || re.Op == syntax.OpRepeat && re.Max != re.Min
-	return loops && mayBeEmpty(re.Sub[0]) || slices.ContainsFunc(re.Sub, loopsOnNothing)
+const maxLoopsOnNothing = 16
+
+// loopsOnNothing returns how deeply such loops are nested.
+func loopsOnNothing(re *syntax.Regexp) (depth int) {
+	for _, sub := range re.Sub {
+		depth = max(depth, loopsOnNothing(sub))
+	}
+	if isLoopOnNothing(re) {
+		depth++
+	}
+	return depth
+}
+
+func isLoopOnNothing(re *syntax.Regexp) bool {
+	endless := re.Op == syntax.OpStar || re.Op == syntax.OpPlus || re.Op == syntax.OpRepeat && re.Max < 0
+	return endless && mayBeEmpty(re.Sub[0])
 }
 
 func mayBeEmpty(re *syntax.Regexp) bool {

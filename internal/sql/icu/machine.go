@@ -17,9 +17,10 @@ type machine struct {
 	byLines   bool     // it begins with ^, so ICU tries it only after each whole line break
 	anchors   []anchor // by the number of a group, or nil for one of the pattern's own
 	groups    []int    // the numbers of those
+	round     int      // the number of the group around what a loop on nothing repeats
 	text      string
 
-	visited []int // by instruction: the last step that reached it
+	visited []int // by the count of empty rounds, and then by instruction: the last step that reached it
 	step    int
 }
 
@@ -27,6 +28,7 @@ type machine struct {
 type thread struct {
 	next    uint32
 	offsets []int
+	empty   int // how many of the rounds that it is in have read nothing yet
 }
 
 type anchor func(m *machine, at int) bool
@@ -56,11 +58,23 @@ func newMachine(source string, flags Flags) (*machine, error) {
 			m.groups = append(m.groups, i)
 		}
 	}
-	if m.program, err = syntax.Compile(parsed.Simplify()); err != nil {
+	depth, simple := loopsOnNothing(parsed), parsed.Simplify()
+	m.round = len(m.anchors)
+	m.markRounds(simple)
+	if m.program, err = syntax.Compile(simple); err != nil {
 		return nil, explain(err)
 	}
-	m.visited = make([]int, len(m.program.Inst))
+	m.visited = make([]int, (1+depth)*len(m.program.Inst))
 	return m, nil
+}
+
+func (m *machine) markRounds(re *syntax.Regexp) {
+	for _, sub := range re.Sub {
+		m.markRounds(sub)
+	}
+	if isLoopOnNothing(re) && re.Sub[0].Cap != m.round { // a simplified pattern shares its parts
+		re.Sub = []*syntax.Regexp{{Op: syntax.OpCapture, Cap: m.round, Sub: re.Sub}}
+	}
 }
 
 func beginsWithLine(re *syntax.Regexp) bool {
@@ -87,7 +101,7 @@ func (m *machine) find(ctx context.Context, text string, at int) (match []int, _
 			return nil, err
 		}
 		if match == nil && (!m.byLines || !m.splitsCRLF(at)) {
-			threads = m.follow(threads, thread{uint32(m.program.Start), with(unset, 0, at)}, at)
+			threads = m.follow(threads, thread{next: uint32(m.program.Start), offsets: with(unset, 0, at)}, at)
 		}
 		c, width := utf8.DecodeRuneInString(text[at:])
 		m.step++
@@ -96,7 +110,7 @@ func (m *machine) find(ctx context.Context, text string, at int) (match []int, _
 				match = with(t.offsets, 1, at)
 				break
 			} else if width > 0 && in.MatchRune(c) {
-				later = m.follow(later, thread{in.Out, t.offsets}, at+width)
+				later = m.follow(later, thread{next: in.Out, offsets: t.offsets}, at+width)
 			}
 		}
 		threads, later = later, threads[:0]
@@ -113,14 +127,13 @@ func with(offsets []int, i, at int) []int {
 
 // follow appends the threads that one becomes before it reads a character.
 func (m *machine) follow(threads []thread, t thread, at int) []thread {
-	for m.visited[t.next] != m.step {
-		m.visited[t.next] = m.step
+	for m.isFirstLike(t) {
 		in := &m.program.Inst[t.next]
 		switch in.Op {
 		case syntax.InstFail:
 			return threads
 		case syntax.InstAlt:
-			threads, t.next = m.follow(threads, thread{in.Out, t.offsets}, at), in.Arg
+			threads, t.next = m.follow(threads, thread{in.Out, t.offsets, t.empty}, at), in.Arg
 			continue
 		case syntax.InstEmptyWidth: // \A or \z
 			if isStart := syntax.EmptyOp(in.Arg) == syntax.EmptyBeginText; isStart && at > 0 || !isStart && at < len(m.text) {
@@ -129,6 +142,9 @@ func (m *machine) follow(threads []thread, t thread, at int) []thread {
 		case syntax.InstCapture:
 			if group, own := slices.BinarySearch(m.groups, int(in.Arg/2)); own {
 				t.offsets = with(t.offsets, 2*group+int(in.Arg%2), at)
+			} else if int(in.Arg/2) == m.round {
+				t = m.passRound(t, in)
+				continue
 			} else if !m.anchors[in.Arg/2](m, at) {
 				return threads
 			}
@@ -139,6 +155,27 @@ func (m *machine) follow(threads []thread, t thread, at int) []thread {
 		t.next = in.Out
 	}
 	return threads
+}
+
+// isFirstLike reports whether no thread with the same future has come here in this step.
+func (m *machine) isFirstLike(t thread) (first bool) {
+	last := &m.visited[t.empty*len(m.program.Inst)+int(t.next)]
+	first, *last = *last != m.step, m.step
+	return first
+}
+
+// passRound takes a thread into a round or out of it. After an empty one it leaves the loop.
+func (m *machine) passRound(t thread, in *syntax.Inst) thread {
+	t.next = in.Out
+	if in.Arg%2 == 0 {
+		t.empty++
+	} else if fork := &m.program.Inst[in.Out]; t.empty > 0 {
+		t.empty, t.next = t.empty-1, fork.Out
+		if again := &m.program.Inst[fork.Out]; fork.Out < in.Out && again.Op == syntax.InstCapture && again.Arg == in.Arg-1 {
+			t.next = fork.Arg
+		}
+	}
+	return t
 }
 
 func (m *machine) splitsCRLF(at int) bool { return at > 0 && strings.HasPrefix(m.text[at-1:], "\r\n") }

@@ -17,6 +17,8 @@ type traits struct {
 	takesCRLF  bool // it has a dot that matches anything, and so both of those at once
 	folds      bool // it has letters in a row that one character may stand for, as ß does for SS
 	expands    bool // it has such a character
+
+	loopsOnNothing bool // it repeats what may be empty, as (a*)+ does. ICU ends such a loop with an empty round, which Go leaves out.
 }
 
 // translator spells a pattern in Go's syntax. It passes on only what it knows to mean the same.

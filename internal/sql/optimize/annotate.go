@@ -13,41 +13,27 @@ import (
 // boundSorts tells each sort under a LIMIT that it need keep only the first rows.
 func (o *optimizer) boundSorts() {
 	plan.Walk(o.st.Root, func(n plan.Node) {
+		if w, ok := n.(*plan.Write); ok && w.Limit != nil && sortsOneTable(w.Limit.Input) { // as in MySQL, the rows are then chosen before any is deleted
+			w.Limit.Advisory, w.Limit = false, nil
+		}
 		if limit, ok := n.(*plan.Limit); ok && limit != o.st.CountsFoundRows && !limit.Advisory {
 			if sort, ok := limit.Input.(*plan.Sort); ok {
 				sort.Top = limit
 			}
 		}
-		if w, ok := n.(*plan.Write); ok && w.Limit != nil && readsAlikeAgain(w) {
-			if sort, ok := w.Limit.Input.(*plan.Sort); ok {
-				sort.Top, sort.Keys = w.Limit, append(slices.Clip(sort.Keys), plan.SortKey{Value: w.Targets[0].Key})
-			}
-		}
 	})
 }
 
-// readsAlikeAgain reports whether a write's input would yield the same rows a second time, were its
-// changes to tables and to the session hidden.
-func readsAlikeAgain(w *plan.Write) bool {
-	alike := !plan.Volatile(w)
-	plan.Walk(w.Input, func(n plan.Node) {
-		for _, e := range n.Exprs() {
-			alike = alike && !readsGlobal(*e) // which another session may set
+// sortsOneTable is false of a sort that may be owed to a search by the rows of a subquery, which MySQL's DELETE would not make.
+func sortsOneTable(root plan.Node) bool {
+	_, sorts := root.(*plan.Sort)
+	scans := 0
+	plan.Walk(root, func(n plan.Node) {
+		if _, ok := n.(*plan.Scan); ok {
+			scans++
 		}
 	})
-	return alike
-}
-
-func readsGlobal(e expr.Expr) bool {
-	return expr.Contains(e, func(e expr.Expr) bool {
-		switch e := e.(type) {
-		case *expr.SystemVariable:
-			return e.Global
-		case *plan.Subquery:
-			return e.Value != nil && readsGlobal(e.Value)
-		}
-		return false
-	})
+	return sorts && scans == 1
 }
 
 // evaluateConstantsOnce keeps an expression that reads no column from being evaluated again for each row.

@@ -20,7 +20,7 @@ func TestSpellingsOfTheSameTree(t *testing.T) {
 		"set session sql_buffer_result = 1":                    "set @@session.sql_buffer_result = 1",
 		"update t set a = a--1":                                "update t set a = a - -1",
 		`delete from t where a like 'x\%' or a = "\_\n"`:       `delete from t where a like 'x\\%' or a = '\\_\n'`,
-		"delete from t where a = n'x' and b is not unknown":    "delete from t where a = 'x' and b is not null",
+		"delete from t where a = n'x' and b is not unknown":    "delete from t where a = n'x' and b is not null",
 		"delete from t where a = b = c and d":                  "delete from t where (a = b) = c and d",
 		"delete from t where x and not a is null = b <> c":     "delete from t where x and not ((a is null) = b) != c",
 		"delete from t where a between 1 and 2 = f(c in (1))":  "delete from t where (a between 1 and 2) = f(c in (1))",

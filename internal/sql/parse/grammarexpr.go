@@ -2,6 +2,7 @@ package parse
 
 import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // precedence says how tightly an operator binds.
@@ -126,7 +127,23 @@ func (g *grammar) applied(left sqlparser.Expr, first int, operator string, p pre
 	case ofCollate:
 		return &sqlparser.CollateExpr{Expr: left, Collation: g.encodingName()}
 	}
-	return &sqlparser.BinaryExpr{Left: left, Operator: operator, Right: g.operation(p + 1)}
+	right := g.operation(p + 1)
+	if _, ok := left.(*sqlparser.IntervalExpr); ok {
+		right = g.afterLeadingInterval(right)
+	}
+	return &sqlparser.BinaryExpr{Left: left, Operator: operator, Right: right}
+}
+
+// afterLeadingInterval completes the date in INTERVAL 1 DAY + date. MySQL adds that interval last, even to a comparison.
+func (g *grammar) afterLeadingInterval(date sqlparser.Expr) sqlparser.Expr {
+	for g.sees("+ interval") || g.sees("- interval") {
+		g.sink(1)
+		date = &sqlparser.BinaryExpr{Left: date, Operator: g.advance().Text, Right: g.operation(ofProduct)}
+	}
+	if _, p := g.infix(); p >= ofComparison {
+		g.statement.Misleading = sqlerr.Unsupported.New("An operator after INTERVAL ... + date is not supported, as MySQL applies it to the date alone; write date + INTERVAL ...")
+	}
+	return date
 }
 
 // grouped puts parentheses around a condition that is an operand. Tables keep their expressions as printed trees.

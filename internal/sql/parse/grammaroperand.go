@@ -17,6 +17,8 @@ func (g *grammar) operand(word string) sqlparser.Expr {
 	case Word:
 		if word != "" && !g.ahead(1).Is(".") {
 			return g.afterKeyword(word)
+		} else if g.atText() {
+			return &sqlparser.UnaryExpr{Operator: National, Expr: g.textLiteral()}
 		}
 		return g.afterWord()
 	case Name:
@@ -251,6 +253,9 @@ func (g *grammar) bytesLiteral() *sqlparser.SQLVal {
 	g.next++
 	return g.constant(kind, digits)
 }
+
+// National is the operator of N'text', which is UTF-8 whatever the connection's character set.
+const National = "n"
 
 // atText reports whether 'text' or N'text' comes next.
 func (g *grammar) atText() bool {

@@ -264,6 +264,7 @@ func (g *grammar) selectItem() sqlparser.SelectExpr {
 		return star
 	}
 	item := &sqlparser.AliasedExpr{Expr: g.expr()}
+	g.place(&item.As, g.since(first))
 	if g.take("as") || g.atText() || g.atIdentifier() && !g.startsClause("returning") {
 		item.As = sqlparser.NewColIdent(g.identifierOrText())
 	}

@@ -75,7 +75,7 @@ func (g *grammar) frameBound() *sqlparser.FrameBound {
 	if g.take("interval") {
 		distance = &sqlparser.IntervalExpr{Expr: g.nullOrLiteral(), Unit: g.spelling(simpleUnits...)}
 	} else {
-		g.require(g.peek().Kind == Number)
+		g.require(g.peek().Kind == Number || g.sees("?"))
 		distance = g.literal()
 	}
 	return &sqlparser.FrameBound{Expr: distance, Type: expectPhrase(g, measuredBounds)}

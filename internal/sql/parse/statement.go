@@ -48,6 +48,8 @@ type Statement struct {
 	Params  int  // how many placeholders it has, if it came from Prepare
 	Spatial bool // it names a spatial type
 	Hints   Hints
+	// Misleading is the error for a client that sends it, if MySQL would read it otherwise. Stored code keeps its meaning.
+	Misleading error
 
 	// NewSyntax names something in it that the previous release cannot parse, or is empty.
 	NewSyntax string
@@ -56,6 +58,7 @@ type Statement struct {
 	Tokens []Token
 	// Places says where a view's text has each *, selected expression, column's name and
 	// *JoinCondition. A join's own place is that of the word NATURAL, and the place of the * in TABLE t is that word.
+	// That of an item's alias is the expression which it stands for.
 	Places map[sqlparser.SQLNode]Extent
 	User   UserChanges
 	header *Header

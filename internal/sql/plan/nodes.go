@@ -99,8 +99,7 @@ type Distinct struct {
 type Sort struct {
 	Input Node
 	Keys  []SortKey
-	// Top, if it is not nil, is the Limit above, which takes only the first rows. If that is Advisory,
-	// the Keys tell all rows apart, and the Input can be run again for more.
+	// Top, if it is not nil, is the Limit above, which takes only the first rows.
 	Top *Limit
 }
 

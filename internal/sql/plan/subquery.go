@@ -24,8 +24,6 @@ type Subquery struct {
 	Plan Node
 	// Value may read outer columns as well as the plan's outputs: for x IN (SELECT y ...) it is x = y.
 	Value expr.Expr
-	// Truth says that the Value of a scalar subquery is computed as a condition.
-	Truth bool
 
 	// Cached lets the executor keep the plan's rows, hashed if Value is a conjunction of
 	// equalities, until one of the outer columns that the plan reads has changed.

@@ -33,7 +33,7 @@ type Write struct {
 	Input   Node // nil for VALUES, LOAD DATA and TRUNCATE
 	Targets []*Target
 	Ignore  bool
-	// Limit is that of a DELETE whose cascades may delete rows that its input has yet to yield. Those rows
+	// Limit is that of a DELETE whose cascades may delete rows that its input, which has no sort, has yet to yield. Those rows
 	// do not count towards it, so the Write does the counting, and in the input the node is Advisory.
 	Limit *Limit
 

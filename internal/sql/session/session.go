@@ -398,7 +398,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 	}
 	s.run.statement = req.Statement
 	defer s.prepared.enter(req.Statement)()
-	if err := cmp.Or(refuseIgnoredClauses(req.Statement), s.parser.RefuseOtherEncodings(&req.Input), s.refuseOutsideStaging(req)); err != nil {
+	if err := cmp.Or(req.Statement.Misleading, refuseIgnoredClauses(req.Statement), s.parser.RefuseOtherEncodings(&req.Input), s.refuseOutsideStaging(req)); err != nil {
 		return nil, err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name and its account.

@@ -134,21 +134,6 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Ty
 	return s.assign(variable.User(name), variable.NewValue(v, t))
 }
 
-// Mark implements exec.Session.
-func (s *Session) Mark() (asMarked func(f func() error) error, forget func()) {
-	var then surroundings
-	then.capture(s.BaseSession)
-	variables, forget := s.vars.Mark()
-	return func(f func() error) error {
-		var now surroundings
-		now.capture(s.BaseSession)
-		defer now.restore(s.BaseSession)
-		defer s.vars.Swap(s.vars.Swap(variables))
-		then.restore(s.BaseSession)
-		return f()
-	}, forget
-}
-
 // assign sets a variable in a way that a retry can undo.
 func (s *Session) assign(x variable.Name, to variable.Value) error {
 	old := s.vars.Unhinted(x)

@@ -56,6 +56,23 @@ func (l *layout) respelled(r *rules, ordinal int) func(value any) bool {
 	return expr.Respelled(r.generated[ordinal], l.schema[ordinal].Type)
 }
 
+// mayHaveOtherKey reports whether the previous release may have given r's values another key in an index, or their key to other values.
+func (l *layout) mayHaveOtherKey(ix *index, r sql.Row) bool {
+	if !l.indexVirtual || !ix.isOrdinary() || !l.isUnconfirmed() {
+		return false
+	}
+	bound := l.bound.Load() // as r has been computed
+	return slices.ContainsFunc(ix.parts, func(p part) bool {
+		if !l.schema[p.ordinal].Virtual {
+			return false
+		} else if l.mayHaveChanged(bound, p.ordinal) {
+			return true
+		}
+		respelled := l.respelled(bound, p.ordinal)
+		return respelled != nil && respelled(r[p.ordinal])
+	})
+}
+
 func validateStatement(t *catalog.Table) string {
 	return "ALTER TABLE " + quoteName(t.Name) + " WITH VALIDATION"
 }

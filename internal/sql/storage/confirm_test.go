@@ -171,3 +171,16 @@ func (f *fixture) searches(query string) bool {
 	const keyColumn = 6 // of EXPLAIN
 	return strings.Split(f.answer("explain "+query), " | ")[keyColumn] == "g"
 }
+
+func TestAUniqueIndexFindsTheDuplicatesOfWhatThePreviousReleaseComputedOtherwise(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create table t (id int primary key, s char(9), g int as (locate('e', s)), unique (g))")
+	ours := ""
+	f.redescribe("t", func(t *catalog.Table) { ours, t.Columns[2].Generated = t.Columns[2].Generated, "(3)" })
+	f.exec("insert into t (id, s) values (1, 'xe')")
+	f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[2].Generated = version.DecodedLiterals, ours })
+	f.expect("insert into t (id, s) values (2, 'ye')", "error 1062")
+	f.expect("insert into t (id, s) values (2, 'xxe') on duplicate key update id = 9", "error 1235")
+	f.exec("insert into t (id, s) values (2, 'e')")
+	f.expect("select count(*) from t", "2")
+}

@@ -14,7 +14,7 @@ import (
 )
 
 // Nothing records the zone or the clock of a row's writer, so a stored generated value that depends on them is kept when
-// its table is rewritten. In a stale table it may also be one that this release would not give, and that no new row
+// its table is rewritten, unless MySQL would compute it again in the zone of the statement. In a stale table it may also be one that this release would not give, and that no new row
 // would match. It is then kept only if some zone gives it, and replaced only if the zone makes no difference.
 // Where that cannot tell a right value from a wrong one, the rebuild stops and asks.
 
@@ -25,6 +25,7 @@ type regeneration struct {
 	row       sql.Row // as the session sees it
 	rowNumber int
 	stale     bool
+	converts  bool   // the statement changes some column's type, so MySQL would copy the table
 	ofFirst   bool   // release 0.1.0 computed the values
 	local     []bool // by ordinal: the column is virtual, and its value has depended on the time zone or on the date
 }
@@ -53,11 +54,13 @@ func (g *regeneration) generate(ordinal int, intact bool, rounded func(int)) (mi
 
 // keep gives the row the value that it had, unless that is wrong and any zone will correct it.
 func (g *regeneration) keep(ordinal int, stored any) (kept bool, _ error) {
-	if !g.stale {
+	bound, column := g.bound.Load(), g.schema[ordinal]
+	if !g.stale && g.converts && !bound.unrepeatable[ordinal] && !bound.ofToday[ordinal] {
+		return false, nil
+	} else if !g.stale {
 		g.row[ordinal] = stored
 		return true, nil
 	}
-	bound, column := g.bound.Load(), g.schema[ordinal]
 	stored, err := respell(g.env.Ctx, stored, bound.generated[ordinal].Type(), column.Type)
 	if err != nil {
 		return false, err

@@ -57,7 +57,7 @@ func (l *layout) isOutdated() bool {
 	return l.primary.needsRebuild() || slices.ContainsFunc(l.secondaries, (*index).needsRebuild)
 }
 
-func (ix *index) needsRebuild() bool { return ix.outdated || ix.twinless }
+func (ix *index) needsRebuild() bool { return ix.loose || ix.twinless }
 
 func forceStatement(t *catalog.Table) string { return "ALTER TABLE " + quoteName(t.Name) + " FORCE" }
 
@@ -86,7 +86,7 @@ func (w *writer) equalsStored(ctx *sql.Context, ix *index, r sql.Row, stored kv.
 
 // claimLoosely fails if a row other than the one at ownKey has r's values in a unique index, under another key.
 func (w *writer) claimLoosely(ctx *sql.Context, ix *index, r sql.Row, ownKey []byte) (err error) {
-	if ix.twinless {
+	if ix.twinless || w.mayHaveOtherKey(ix, r) {
 		return w.claimAmongAllRows(ctx, ix, r, ownKey)
 	} else if !ix.loose {
 		return nil
@@ -125,7 +125,7 @@ func (w *writer) claimIfRespelled(ctx *sql.Context, ix *index, old storedRow, r 
 // keyTaken returns the error for a row whose key in a unique index is that of the row at existing.
 // It is no duplicate unless the values are equal, as REPLACE would delete the other row.
 func (w *writer) keyTaken(ctx *sql.Context, ix *index, r sql.Row, existing []byte) error {
-	if !ix.needsRebuild() {
+	if !ix.needsRebuild() && !w.mayHaveOtherKey(ix, r) {
 		return w.duplicate(ctx, ix, r, existing)
 	}
 	stored, err := w.holder(ctx, ix, existing)

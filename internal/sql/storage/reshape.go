@@ -160,7 +160,8 @@ func (s *reshaper) convert(env *expr.Env, ordinal int, v any, rowNumber int) (an
 // come first, since an expression may read such a column wherever it stands.
 func (s *reshaper) compute(env *expr.Env, r sql.Row, rowNumber int) (err error) {
 	defaults := s.to.bound.Load().defaults
-	g := regeneration{layout: s.to, env: env, row: r, rowNumber: rowNumber, stale: s.stale, ofFirst: s.from.def.Semantics < version.OwnPlanner, local: make([]bool, len(r))}
+	g := regeneration{layout: s.to, env: env, row: r, rowNumber: rowNumber, stale: s.stale, converts: slices.Contains(s.converts, true),
+		ofFirst: s.from.def.Semantics < version.OwnPlanner, local: make([]bool, len(r))}
 	noteRounding := func(i int) {
 		if s.computesAnew(i) && !s.to.def.Columns[i].ForIndex {
 			s.roundings.add(rowNumber, i)

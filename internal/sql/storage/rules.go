@@ -172,6 +172,9 @@ func (t *Table) Default(ctx *sql.Context, ordinal int) (expr.Expr, error) {
 
 // convertedDefault gives a constant default its column's type, so that no row has to.
 func (l *layout) convertedDefault(ctx *sql.Context, ordinal int, e expr.Expr) expr.Expr {
+	if e != nil && types.IsJSON(l.schema[ordinal].Type) && !types.IsJSON(e.Type()) && !types.IsText(e.Type()) && e.Type() != types.Null {
+		return (&expr.Builder{Ctx: ctx}).Convert(e, types.JSON) // a statement must cast such a value, but tables have them uncast
+	}
 	literal, ok := e.(*expr.Literal)
 	if !ok {
 		return e

@@ -67,8 +67,8 @@ func (ix *index) distinguish(ctx *sql.Context, key []byte, r sql.Row) ([]byte, e
 	return append(key, counted...), nil
 }
 
-// claimAmongAllRows is for a twinless index, in which a duplicate may have almost any key. So it reads the table.
-// No release has made such an index, only builds between two, and varve upgrade rebuilds it.
+// claimAmongAllRows is for an index in which a duplicate may have almost any key: a twinless one, or one
+// on an expression whose answers have changed. So it reads the table, until varve upgrade rebuilds the index.
 func (w *writer) claimAmongAllRows(ctx *sql.Context, ix *index, r sql.Row, ownKey []byte) error {
 	return each(w.tx.Scan(ctx, w.primary.span(), kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
 		if bytes.Equal(key, ownKey) {

@@ -50,6 +50,9 @@ func TestUnpaddedIndexesAnswerRightly(t *testing.T) {
 	f.exec("create table t (k varchar(9) primary key, u varchar(9) unique, s varchar(9), n int, key (s, n)) collate utf8mb4_0900_bin",
 		`insert into t values ('a ', 'x ', 'a', 1), ('a\t', 'y', 'a ', 2), ('a b', null, 'a\t', 3), ('b', null, 'a b', 4)`)
 	f.unpad("t")
+	if got := f.survey().Outdated; len(got) != 1 || len(got[0].Collisions) != 2 {
+		t.Errorf("the upgrade would rebuild %+v", got)
+	}
 	check := func() {
 		f.expect("select n from t where k = 'a'", "1")
 		f.expect("select n from t where u = 'x' or u = 'y  ' order by n", "1\n2")

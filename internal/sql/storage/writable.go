@@ -154,15 +154,26 @@ func (w *tableWriter) Convert(ordinal int, v any, from sql.Type, rowNumber int) 
 }
 
 func (w *tableWriter) Generate(r sql.Row, rowNumber int, notes bool) (misfit, err error) {
+	return w.generate(r, rowNumber, func(int) bool { return notes })
+}
+
+func (w *tableWriter) Regenerate(old, r sql.Row, rowNumber int) (misfit, err error) {
+	return w.generate(r, rowNumber, func(generated int) bool {
+		bound := w.bound.Load()
+		return slices.ContainsFunc(bound.steps[generated], func(step int) bool {
+			return slices.ContainsFunc(ordinalsReadBy(bound.generated[step]), func(i int) bool { return !w.schema[i].Virtual && !row.Same(w.ctx, old[i], r[i]) })
+		})
+	})
+}
+
+func (w *tableWriter) generate(r sql.Row, rowNumber int, notes func(ordinal int) bool) (misfit, err error) {
 	if len(w.generatedColumns) == 0 {
 		return nil, nil
 	} else if err := w.requireKeysAsSeen(w.ctx, r); err != nil {
 		return nil, err
-	} else if !notes {
-		return w.generateIn(w.env, r, w.generatedColumns, rowNumber)
 	}
 	return w.generateNoting(w.env, r, w.generatedColumns, rowNumber, func(i int) {
-		if !w.def.Columns[i].ForIndex {
+		if !w.def.Columns[i].ForIndex && notes(i) {
 			w.ctx.Session.Warn(expr.RoundingNote(w.schema[i].Name, rowNumber))
 		}
 	})

@@ -53,10 +53,11 @@ func TestDeleteWithALimitSortsOnlyItsFirstRowsThoughItCascades(t *testing.T) {
 		"insert into tree "+thousand+"select i, if(i between 2 and 5, 1, null) from n",
 		"set @v = cast(repeat('x', 3e5) as binary)", // so the keys of all the rows would not fit
 		"delete from tree order by concat(lpad(id, 4, '0'), @v) limit 2")
-	c.expect("(7 994)", "select min(id), count(*) from tree")
+	c.expect("(6 995)", "select min(id), count(*) from tree")
 	c.must("create trigger counts after delete on tree for each row set @last = old.id",
 		"delete from tree order by concat(lpad(id, 4, '0'), @v) limit 2")
-	c.expect("(9 992 8)", "select min(id), count(*), @last from tree")
+	c.expect("(8 993 7)", "select min(id), count(*), @last from tree")
+	c.must("delete from tree order by concat(rand(), @v) limit 2")
 }
 
 // With a disk, such a statement may finish instead. Either way it must stay within its budget, and give all of it back.

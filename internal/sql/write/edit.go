@@ -50,13 +50,27 @@ func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int
 	if err != nil {
 		return err
 	}
-	// Whether a sum in doubles comes out exact depends on a counter's value, which the reply must not reveal: see exposure.
-	if misfit == nil && !(slices.Contains(e.counters, ordinal) && types.IsFloat(from)) {
+	if misfit == nil && e.notesRounding(ordinal, from) {
 		expr.NoteRounding(e.run.env, exact, from, v, e.columns[ordinal].Name, number)
 	}
 	e.noteRounding(ordinal, values[ordinal], v, exact, from)
 	values[ordinal], e.run.env.Columns[int(e.Row)+ordinal] = v, v
 	return e.run.tolerate(misfit)
+}
+
+// notesRounding is false for an increment in doubles by an amount that the column has places for. Whether
+// that sum comes out exact depends on the counter's value, which the reply must not reveal: see exposure.
+func (e *edit) notesRounding(ordinal int, sum sql.Type) bool {
+	if !slices.Contains(e.counters, ordinal) || !types.IsFloat(sum) || !types.IsDecimal(e.columns[ordinal].Type) {
+		return true
+	}
+	set := e.Set[slices.IndexFunc(e.Set, func(set plan.Set) bool { return set.Ordinal == ordinal })]
+	amount, _ := expr.Increment(cmp.Or(set.Value, e.Defaults[ordinal]), e.Row+expr.ColumnID(ordinal))
+	if expr.Volatile(amount) { // it cannot be asked again
+		e.rounded = true
+		return true
+	}
+	return expr.HasMorePlaces(e.run.env, amount, e.columns[ordinal].Type)
 }
 
 // fillWithoutDefault is for a column that is to have its default, and has none.
@@ -106,10 +120,9 @@ func (e *edit) insteadOfNull(ordinal int) (any, error) {
 	return expr.ImplicitDefault(e.run.ctx, c.Type), nil
 }
 
-// generate completes a row. Only a new one gets notes about rounding. In any other they would depend on values that the
-// statement has not shown, such as a counter's, so a replay after another's increment would give a different reply.
-func (e *edit) generate(values sql.Row, isNew bool) error {
-	misfit, err := e.rows.Generate(values, e.run.applying, isNew)
+// generate completes a row.
+func (e *edit) generate(values sql.Row, notes bool) error {
+	misfit, err := e.rows.Generate(values, e.run.applying, notes)
 	if err != nil {
 		return err
 	}

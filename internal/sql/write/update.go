@@ -131,7 +131,7 @@ func (e *edit) regenerate(old, values sql.Row) error {
 	if err := e.run.judgeWarnings(); err != nil {
 		return err
 	}
-	misfit, err := e.rows.Generate(values, e.run.applying, false)
+	misfit, err := e.rows.Regenerate(old, values, e.run.applying)
 	if err == nil && expr.TakeBadLogarithm(e.run.env) && !e.run.lenient() {
 		if _, err = e.rows.Generate(slices.Clone(old), e.run.applying, false); err == nil && !expr.TakeBadLogarithm(e.run.env) {
 			return e.generate(values, false) // which meets it again

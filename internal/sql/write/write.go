@@ -41,12 +41,12 @@ type Program struct {
 	input   Input
 	targets []target
 
-	forgives      bool // see expr.Selects
-	readsFirst    bool // every row is prepared before any is applied
-	readsAhead    bool // preparing a row early changes nothing
-	callsRoutines bool // a stored function may read its rows, or change them through a cascade
-	repeatsRows   bool // a join may find one row many times
-	wholeTable    bool // it is a DELETE of every row, and nothing needs to see them
+	forgives      []expr.Expr // see expr.Selects
+	readsFirst    bool        // every row is prepared before any is applied
+	readsAhead    bool        // preparing a row early changes nothing
+	callsRoutines bool        // a stored function may read its rows, or change them through a cascade
+	repeatsRows   bool        // a join may find one row many times
+	wholeTable    bool        // it is a DELETE of every row, and nothing needs to see them
 
 	insertion
 }
@@ -72,7 +72,9 @@ func Compile(n *plan.Write, input Input) *Program {
 		p.targets = append(p.targets, made)
 	}
 	scans, scansTarget := p.countScans()
-	p.forgives = scans > 1 && onlyDropsRows(n)
+	if conditions, joins := onlyDropRows(n.Input); joins {
+		p.forgives = conditions
+	}
 	first := p.targets[0]
 	switch n.Kind {
 	case plan.Insert, plan.Replace:
@@ -116,23 +118,32 @@ func (p *Program) countScans() (scans int, scansTarget bool) {
 	return scans, scansTarget
 }
 
-// onlyDropsRows reports whether a condition that rejects a row can have no effect but that fewer rows are written.
-// Under an outer join, a NOT EXISTS or a count, the rejection itself would decide what is written.
-func onlyDropsRows(write *plan.Write) bool {
-	only := true
-	plan.Walk(write, func(n plan.Node) {
-		switch n := n.(type) {
-		case *plan.Write, *plan.Scan, *plan.Values, *plan.Filter, *plan.Project, *plan.Sort, *plan.Distinct, *plan.Prefetch, *plan.Materialize:
-		case *plan.Join:
-			only = only && (n.Kind == plan.InnerJoin || n.Kind == plan.SemiJoin)
-		default:
-			only = false
+// onlyDropRows returns the conditions whose rejection of a row can have no effect but that fewer rows are written, and whether a join
+// drops rows too. On the inner side of an outer join, in a NOT EXISTS or under a count, the rejection itself would decide what is written.
+func onlyDropRows(n plan.Node) (conditions []expr.Expr, joins bool) {
+	switch n := n.(type) {
+	case *plan.Scan, *plan.Filter, *plan.Project, *plan.Sort, *plan.Distinct, *plan.Prefetch, *plan.Materialize:
+	case *plan.Join:
+		if n.Kind == plan.LeftJoin || n.Kind == plan.AntiJoin {
+			return onlyDropRows(n.Left)
+		} else if joins = n.Kind == plan.InnerJoin || n.Kind == plan.SemiJoin; !joins {
+			return nil, false
 		}
-		for _, e := range n.Exprs() {
-			plan.EachSubquery(*e, func(*plan.Subquery) { only = false })
+	default:
+		return nil, false
+	}
+	for _, e := range n.Exprs() {
+		plain := true
+		plan.EachSubquery(*e, func(*plan.Subquery) { plain = false })
+		if plain {
+			conditions = append(conditions, *e)
 		}
-	})
-	return only
+	}
+	for _, input := range n.Inputs() {
+		below, joinsBelow := onlyDropRows(*input)
+		conditions, joins = append(conditions, below...), joins || joinsBelow
+	}
+	return conditions, joins
 }
 
 func sameTable(a, b plan.Table) bool {

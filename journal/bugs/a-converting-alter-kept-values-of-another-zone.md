@@ -1,0 +1,8 @@
+# An `ALTER TABLE` that converts rows kept the generated values of another zone
+
+- **Found by** a review.
+- **How it showed.** After `MODIFY` of another column at `+05:00`, a stored `HOUR(a)` was still that of UTC. MySQL, and so a replica, had the new one. In a repeated hour `MAX` went by the instant, where MySQL compares the readings.
+- **Cause.** Every rewrite kept such values. MySQL keeps them only when it rebuilds in place.
+- **Fix.** A rewrite that converts a column computes them again. Any other, and so an upgrade, keeps them. `MAX` compares readings unless an index answers it.
+- **Test.** `sql/wire/testdata/as-in-mysql.txt`, and `TestARewriteKeepsValuesThatDependOnTheWritersZone`.
+- **Cost.** As in MySQL, such a statement must be run in the writers' zone.
