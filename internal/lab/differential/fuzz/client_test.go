@@ -113,7 +113,10 @@ func (c *client) ask(s statement) answer {
 
 func (c *client) run(s statement, text string, args []any) (a answer) {
 	if s.targets == nil {
-		return c.query(s.ordered(), text, args...)
+		if a = c.query(s.ordered(), text, args...); s.failsOn != 0 && c.hasWarned(s.failsOn) {
+			a.err = &mysql.MySQLError{Number: uint16(s.failsOn)}
+		}
+		return a
 	}
 	if a.err = c.exec("begin"); a.err != nil {
 		return a
@@ -128,6 +131,11 @@ func (c *client) run(s statement, text string, args []any) (a answer) {
 	}
 	slices.Sort(a.rows)
 	return a
+}
+
+func (c *client) hasWarned(code int) bool {
+	warnings, _ := c.fields("show warnings")
+	return slices.ContainsFunc(warnings, func(w []string) bool { return w[1] == strconv.Itoa(code) })
 }
 
 func (c *client) query(ordered bool, text string, args ...any) answer {

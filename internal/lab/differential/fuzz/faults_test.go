@@ -76,15 +76,9 @@ var faults = []fault{
 	{why: "the columns of a RIGHT JOIN change places if it is joined again with USING", want: "(1,2,3)",
 		query:    "select * from (select 1 k, 2 a) a right join (select 3 b) b on true left join (select 1 k) c using (k)",
 		evidence: "select * from (select * from (select 1 k, 2 a) a right join (select 3 b) b on true) d left join (select 1 k) c using (k)"},
-	{why: "a NULL argument gives NULL, unless the match type is bad", want: "(null)", excuses: "a58326ee",
-		query:    "select regexp_replace('a', 'a', 'b', 1, i, 'x') from t where id = 1",
-		evidence: "select regexp_replace('a', 'a', 'b', 1, i, 'c') from t where id = 1"},
 	{why: "a constant that a column cannot hold is put in its place, and overflows", want: "", excuses: "a51fc4fc",
 		query:    "select i from nothing where i + 1 is null and i = 18446744073709551615",
 		evidence: "select i from nothing where i + 1 is null and i >= 18446744073709551615"},
-	{why: "a write fails if BETWEEN compares an array with a number, but not if >= does", want: "", excuses: "d74c24b1 350908e2",
-		query:    "update t set i = i where j between 1 and 2",
-		evidence: "update t set i = i where j >= 1 and j <= 2"},
 }
 
 func TestEachFaultOfMySQLsHasItsEvidence(t *testing.T) {

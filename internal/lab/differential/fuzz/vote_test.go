@@ -35,8 +35,8 @@ func (r *trial) checkWithMySQL(st statement, ours answer) bool {
 	})
 	drawn := fmt.Sprintf("ours: %v\nMySQL: %v", ours, theirs)
 	ours, theirs = r.unoptimized.ask(st), r.mySQL.ask(st)
-	why := cmp.Or(r.settle(db, st, ours, theirs), r.mySQL.disownsItsOrder(st, ours, true), r.mySQL.contradictsItselfIn(db, st, ours))
 	mariaDB, sqlite := r.secondOpinions(db, st)
+	why := cmp.Or(r.settle(db, st, ours, theirs), r.mySQL.disownsItsOrder(st, ours, mariaDB), r.mySQL.contradictsItselfIn(db, st, ours))
 	if why == "" && mariaDB.equals(ours) && sqlite.seconds(ours) {
 		why = "outvoted by MariaDB and SQLite"
 	}
@@ -71,7 +71,7 @@ func (r *trial) settle(db *schema, st statement, ours, theirs answer) string {
 	case bothRaise(r.mySQL.ask, r.unoptimized.ask, db, st, theirs), bothRaise(r.unoptimized.ask, r.mySQL.ask, db, st, ours):
 		return fmt.Sprintf("both have error %d for a part that only one has evaluated", max(ours.code(), theirs.code()))
 	}
-	return cmp.Or(r.mySQL.contradictsItself(st, ours), r.mySQL.disownsItsOrder(st, ours, false))
+	return r.mySQL.contradictsItself(st, ours)
 }
 
 var restatements = []struct {
@@ -112,14 +112,15 @@ func (c *control) contradictsItselfIn(db *schema, st statement, ours answer) str
 	return ""
 }
 
-// disownsItsOrder is for the warning that MySQL does not sort arrays and objects. Its rows must still be ours, unless the order picks those of a shrunken case.
-func (c *control) disownsItsOrder(st statement, ours answer, shrunken bool) string {
+// disownsItsOrder is for the warning that MySQL does not sort arrays and objects. The case must be shrunken, so that
+// it needs that order. Our rows must then be the same in another order, or else MariaDB's answer.
+func (c *control) disownsItsOrder(st statement, ours, mariaDB answer) string {
 	c.usual.exec("begin", st.String())
 	warnings := c.usual.query(false, "show warnings")
 	c.usual.exec("rollback")
-	theirs, text := c.ask(st), st.String()+strings.Join(each(c.loaded.views, view.String), "")
+	theirs := c.ask(st)
 	sameRows := slices.Equal(slices.Sorted(slices.Values(ours.rows)), slices.Sorted(slices.Values(theirs.rows)))
-	if ours.err == nil && strings.Contains(strings.Join(warnings.rows, ""), "sorting of non-scalar JSON") && (sameRows || shrunken && mentions(text, "(limit|over)")) {
+	if ours.err == nil && strings.Contains(strings.Join(warnings.rows, ""), "sorting of non-scalar JSON") && (sameRows || mariaDB.equals(ours)) {
 		return "warns that it has not sorted JSON arrays or objects"
 	}
 	return ""
@@ -132,7 +133,7 @@ var (
 )
 
 // bothRaise reports whether the error that one side has for a statement comes from a part of
-// it for which the second side fails too, once it must evaluate that for each row of its tables.
+// it for which the second side has it too, once it must evaluate that for each row of its tables.
 func bothRaise(first, second func(statement) answer, db *schema, st statement, other answer) (found bool) {
 	if other.err == nil || isFault(other) || beyondMySQL[other.code()] != "" {
 		return false
@@ -152,7 +153,10 @@ func bothRaise(first, second func(statement) answer, db *schema, st statement, o
 				}
 			}
 			alone := statement{node: verbatim("select " + part + " from " + strings.Join(from, ", ") + " limit 100000")}
-			found = first(alone).code() == other.code() && second(alone).err != nil
+			if st.targets != nil {
+				alone.failsOn = other.code()
+			}
+			found = first(alone).code() == other.code() && second(alone).code() == other.code()
 		})
 	}
 	return found

@@ -11,6 +11,7 @@ type statement struct {
 	*node
 	order   *node // an ORDER BY that settles the order of the rows, unless the shrinker has emptied it
 	targets []*table
+	failsOn int // a warning that counts as the error of a query, as it would be that of a strict write
 }
 
 func (s statement) ordered() bool {
