@@ -31,7 +31,6 @@ var excuses = []excuse{
 	{`^c41 \+ interval`, huge, weGiveNull},
 	{`^format\(\$n, \$i`, huge + `|^4294967296|as datetime`, `^\("7\.250{28}"\) but \("7"\)`},
 	{`^conv`, `^-9223372036854775808`, `but \("0"\)`},
-	{`^cast\(\$n as unsigned`, `^1e30`, `but \("9223372036854775807"\)`},
 	{`^extract\(week`, ``, `but \("61356675\d"\)`},
 	{`^json_array`, `^cast\('-100:`, `-04:02:03`},
 	{`^subdate`, `^'0001-01-01`, `0000-00-00`},

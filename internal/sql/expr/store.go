@@ -322,7 +322,8 @@ func (x value) storeBit(env *Env, to sql.Type) (any, *Misfit) {
 	} else {
 		var whole integer
 		whole, fits, _ = x.storedWhole()
-		if n = whole.bits(); kindOf(x.t) == kindFloat { // which MySQL makes a signed integer first
+		n = whole.bits()
+		if kindOf(x.t) == kindFloat { // which MySQL makes a signed integer first
 			n = x.bits(nil)
 		}
 	}

@@ -113,7 +113,8 @@ func (c *client) ask(s statement) answer {
 
 func (c *client) run(s statement, text string, args []any) (a answer) {
 	if s.targets == nil {
-		if a = c.query(s.ordered(), text, args...); s.failsOn != 0 && c.hasWarned(s.failsOn) {
+		a = c.query(s.ordered(), text, args...)
+		if s.failsOn != 0 && c.hasWarned(s.failsOn) {
 			a.err = &mysql.MySQLError{Number: uint16(s.failsOn)}
 		}
 		return a
