@@ -235,7 +235,7 @@ func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 		retryText = order.skipUnlike(retryText, retryFirst)
 		text, pattern = retryText, retryPattern
 	}
-	return strings.TrimLeft(pattern, "%") == "", nil
+	return pattern == "" || m.escape != "%" && strings.TrimLeft(pattern, "%") == "", nil
 }
 
 // matches is alike, as LIKE has it. There a character that the collation's table of weights lacks matches only itself.

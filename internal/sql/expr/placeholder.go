@@ -406,12 +406,13 @@ func wasSentAsBytes(e Expr) bool {
 // WithRoom returns the type of a column that later values must fit. If the column is made from a placeholder's string,
 // that is one of any length, since the width of such a string's own type only tells plans apart.
 func WithRoom(t sql.Type, madeFrom Expr) sql.Type {
-	isSent := func(e Expr) bool {
-		p, ok := e.(*Param)
-		return ok && p.Placeholder != nil
-	}
-	if k := kindOf(t); (k == kindText || k == kindBytes) && madeFrom != nil && Contains(madeFrom, isSent) && widthOf(madeFrom) >= shortParam {
+	if k := kindOf(t); (k == kindText || k == kindBytes) && madeFrom != nil && Contains(madeFrom, isPlaceholder) && widthOf(madeFrom) >= shortParam {
 		return stringType(collationOf(t), unbounded)
 	}
 	return t
+}
+
+func isPlaceholder(e Expr) bool {
+	p, ok := e.(*Param)
+	return ok && p.Placeholder != nil
 }

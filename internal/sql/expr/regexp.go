@@ -34,12 +34,16 @@ var errRegexpTimeout = sqlerr.Code{Number: 3699, State: "HY000"}
 
 func isMatchType(flags string) bool { return strings.Trim(flags, "cimnu") == "" }
 
+func (c *call) errMatchType() error {
+	return sqlerr.WrongArguments.New("Incorrect arguments to %s", c.name())
+}
+
 // withMatchType refuses a constant that is no match type, even if another argument is NULL.
 func withMatchType(at int, result Result) Result {
 	return Result{result.description, func(d *draft) sql.Type {
-		if at < len(d.args) && !d.b.InTable {
+		if at < len(d.args) && !d.b.InTable && !Contains(d.args[at], isPlaceholder) { // which has no value at PREPARE
 			if flags, known := d.b.fold(d.args[at]); known && !isMatchType(flags.text()) {
-				d.err = sqlerr.WrongArguments.New("Incorrect arguments to %s", d.name())
+				d.err = d.errMatchType()
 				return nil
 			}
 		}
@@ -77,7 +81,9 @@ func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
 		return nil
 	}
 	*s = searcher{flagsAt: s.flagsAt, ignoreCase: s.ignoreCase, source: source, flags: flags}
-	if source == "" || len(source) > maxPatternBytes || !isMatchType(flags) {
+	if !isMatchType(flags) {
+		return a.call.errMatchType()
+	} else if source == "" || len(source) > maxPatternBytes {
 		return errRegexp.New("Illegal argument to a regular expression")
 	}
 	if err := a.Env.afford(min(int64(len(source))*compiledBytes, compiledLimit)); err != nil {
