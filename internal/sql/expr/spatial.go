@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/spatial"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // SpatialGuard is a session that may refuse spatial functions. They cannot be interrupted,
@@ -79,3 +80,10 @@ type spatialArguments struct{ *Arguments }
 
 func (a spatialArguments) Bytes(i int) []byte { return asBytes(a.raw(i)) }
 func (a spatialArguments) Int(i int) int      { return a.count(i, 0) }
+
+func (a spatialArguments) Afford(bytes int64) error {
+	if bytes > MaxValueBytes {
+		return sqlerr.OutOfMemory.New("%s() would need over %d MiB for geometries so large or intricate", a.call.name(), MaxValueBytes>>20)
+	}
+	return a.Env.afford(bytes)
+}

@@ -40,18 +40,7 @@ var parsers = []parser{
 var emptyCollection = regexp.MustCompile(`COLLECTION\s*\(\s*\)`)
 
 func (p parser) fromText(c call) any {
-	text, depth := c.Text(0), 0
-	for _, r := range text {
-		if r == ')' {
-			depth--
-		} else if r == '(' {
-			depth++
-		}
-		if depth > maxNesting {
-			invalid("it is nested too deeply")
-		}
-	}
-	text = emptyCollection.ReplaceAllString(strings.ToUpper(text), "COLLECTION EMPTY")
+	text := emptyCollection.ReplaceAllString(strings.ToUpper(c.source('(', ')')), "COLLECTION EMPTY")
 	return p.place(c, orInvalid(geom.UnmarshalWKT(text, geom.NoValidate{})))
 }
 
@@ -172,7 +161,7 @@ func (doc geoJSON) checkComplete() {
 }
 
 func fromGeoJSON(c call) any {
-	g, srid, ok := readGeoJSON([]byte(c.Text(0)))
+	g, srid, ok := readGeoJSON([]byte(c.source('{', '}')))
 	if dimensions := c.intOr(1, 1); dimensions < 1 || dimensions > 4 {
 		sqlerr.Abort(sqlerr.WrongArguments.New("Incorrect arguments to st_geomfromgeojson"))
 	} else if !ok {

@@ -20,7 +20,14 @@ func planar(s shape) shape {
 }
 
 // valid refuses such as a polygon that crosses itself, for which no answer is defined.
-func valid(s shape) geom.Geometry { return orInvalid(s.Geometry, s.Validate()) }
+func valid(s shape) geom.Geometry { return orInvalid(s.Geometry, s.flaw()) }
+
+func (s shape) flaw() error {
+	if s.Dimension() == 2 { // a line may cross itself, so its segments are not compared
+		nearPairs(s.Geometry)
+	}
+	return s.Validate()
+}
 
 // finite refuses a measure that has overflowed, as a DOUBLE cannot hold it.
 func finite(x float64) float64 {
@@ -99,6 +106,7 @@ func canonical(g geom.Geometry) geom.Geometry {
 }
 
 func isSimple(s shape) any {
+	nearPairs(s.Geometry)
 	simple, defined := valid(s).IsSimple()
 	if !defined {
 		sqlerr.Abort(sqlerr.Unsupported.New("ST_IsSimple of a collection"))
@@ -107,7 +115,7 @@ func isSimple(s shape) any {
 }
 
 func validate(s shape) any {
-	if s.Validate() != nil {
+	if s.flaw() != nil {
 		return nil
 	}
 	return s
@@ -126,11 +134,11 @@ func distance(c call) any {
 	return nil
 }
 
-func equals(c call) any { return orInvalid(geom.Equals(c.pair())) }
+func equals(c call) any { return orInvalid(geom.Equals(c.overlaid())) }
 
-func relation(holds func(a, b geom.Geometry) (bool, error)) func(call) any {
+func relation(operands func(call) (a, b geom.Geometry), holds func(a, b geom.Geometry) (bool, error)) func(call) any {
 	return func(c call) any {
-		a, b := c.pair()
+		a, b := operands(c)
 		if a.IsEmpty() || b.IsEmpty() {
 			return nil
 		}

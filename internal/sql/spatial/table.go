@@ -27,6 +27,8 @@ type Arguments interface {
 	Text(i int) string
 	Float(i int) float64
 	Int(i int) int
+	// Afford waits for room for what the call will allocate.
+	Afford(bytes int64) error
 }
 
 // Function is a line in the table.
@@ -133,10 +135,10 @@ func Functions() []Function {
 		{"st_distance", "xx", Double, distance},
 		{"st_distance_sphere", "xx[n", Double, distanceOnSphere},
 		{"st_equals st_equal", "xx", Integer, equals},
-		{"st_intersects", "xx", Integer, relation(func(a, b geom.Geometry) (bool, error) { return geom.Intersects(a, b), nil })},
-		{"st_disjoint", "xx", Integer, relation(geom.Disjoint)},
-		{"st_within", "xx", Integer, relation(geom.Within)},
-		{"st_contains", "xx", Integer, relation(geom.Contains)},
+		{"st_intersects", "xx", Integer, relation(call.pair, func(a, b geom.Geometry) (bool, error) { return geom.Intersects(a, b), nil })},
+		{"st_disjoint", "xx", Integer, relation(call.overlaid, geom.Disjoint)},
+		{"st_within", "xx", Integer, relation(call.overlaid, geom.Within)},
+		{"st_contains", "xx", Integer, relation(call.overlaid, geom.Contains)},
 	}
 	for _, a := range axes {
 		all = append(all, Function{a.name, "x", Double, a.get}, Function{a.name, "xn", Geometry, a.set})
