@@ -70,6 +70,7 @@ type Env struct {
 	jobs           jobQueue
 	used           atomic.Int64 // of MemtableBytes, by open databases
 	openingBytes   atomic.Int64 // the log that databases which are being opened have replayed, or are about to
+	lentBytes      atomic.Int64 // the part of used that is beyond the budget by leave of room.tryBorrow
 	standbyBytes   atomic.Int64 // the log that standbys have replayed
 	viewBytes      atomic.Int64 // the log that views keep in memory
 	openCount      atomic.Int64 // len(open)

@@ -33,13 +33,17 @@ func (d *DB) Ingest(ctx context.Context) (*Ingestion, error) {
 	if err := d.ClusterVersion().Require(clusterversion.LongJobs, "Writing pages directly"); err != nil {
 		return nil, err
 	}
+	return d.newIngestion(ctx), nil
+}
+
+func (d *DB) newIngestion(ctx context.Context) *Ingestion {
 	in := &Ingestion{db: d}
 	in.writer = d.pages.NewWriter(ctx, func() base.ObjectID {
 		id := d.newID()
 		in.orphans = append(in.orphans, d.log.Lineage.Pack(id))
 		return id
 	}, cmp.Or(d.opts.Sizes.PackBytes, pack.DefaultBytes))
-	return in, nil
+	return in
 }
 
 // Write adds some entries, which are in key order. Nothing may ever have written a key between the

@@ -23,8 +23,8 @@ const (
 	// to the rest. So a load that outruns checkpoints slows only itself.
 	largeBytes = 32 << 10
 	// A further 1/guaranteedShare of the node's budget is divided equally between its open databases.
-	// Each may use its part however much the others hold. One that holds nothing may make a
-	// larger commit, if that leaves the node no further over its budget than all the parts would.
+	// Each may use its part however much the others hold. As much again is lent, for
+	// larger commits, to those that hold nothing and have shown that they can checkpoint.
 	guaranteedShare = 4
 )
 
@@ -39,6 +39,7 @@ type room struct {
 	mu           spinlock.Mutex
 	total        *atomic.Int64 // the node's count that includes used, if any does
 	closed       bool
+	borrowed     int64 // of used
 	small, large queue
 }
 
@@ -70,7 +71,10 @@ func (r *room) chargeLocked(bytes int64) {
 	if r.closed {
 		return
 	}
-	r.used.Add(bytes)
+	if repaid := r.borrowed - r.used.Add(bytes); r.borrowed > 0 && repaid > 0 {
+		r.borrowed -= repaid
+		r.env.lentBytes.Add(-repaid)
+	}
 	if r.total != nil {
 		r.total.Add(bytes)
 	}
@@ -113,7 +117,7 @@ func (r *room) tryReserve(bytes, share int64) (wait time.Duration) {
 	reserve := r.env.MemtableBytes / guaranteedShare
 	guaranteed := reserve/max(r.env.openCount.Load(), 1) - used
 	if used == 0 {
-		guaranteed = max(guaranteed, r.env.MemtableBytes+reserve-r.env.used.Load())
+		guaranteed = max(guaranteed, r.env.MemtableBytes-r.env.used.Load())
 	}
 	if bytes <= guaranteed {
 		ofNode = max(ofNode, guaranteed)
@@ -137,6 +141,20 @@ func (r *room) tryReserve(bytes, share int64) (wait time.Duration) {
 	return 0
 }
 
+// tryBorrow charges for a commit from the node's reserve. One that is overdue may take more than that, if nothing else is lent.
+func (r *room) tryBorrow(bytes int64, overdue bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lent := r.env.lentBytes.Load()
+	fits := lent+bytes <= r.env.MemtableBytes/guaranteedShare || overdue && lent == 0
+	if r.closed || r.used.Load() > 0 || !fits || !r.env.lentBytes.CompareAndSwap(lent, lent+bytes) {
+		return false
+	}
+	r.borrowed = bytes
+	r.chargeLocked(bytes)
+	return true
+}
+
 // reserve waits until checkpoints have left room for a commit.
 func (d *DB) reserve(ctx context.Context, bytes int64) error {
 	if err := d.refuseIfStuck(bytes); err != nil {
@@ -153,12 +171,17 @@ func (d *DB) reserve(ctx context.Context, bytes int64) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	for d.Err() == nil {
+	proof := packProof{db: d}
+	defer proof.stop()
+	for began := d.env.Clock.Now(); d.Err() == nil; {
 		if err := d.refuseIfStuck(bytes); err != nil {
 			return err
 		}
 		wait := d.room.tryReserve(bytes, d.opts.CheckpointBytes)
 		if wait == 0 {
+			return nil
+		}
+		if wait == roomPoll && d.room.used.Load() == 0 && proof.holds(ctx) && d.room.tryBorrow(bytes, d.env.Clock.Now().Sub(began) > stallLimit) {
 			return nil
 		}
 		d.room.throttled.Add(int64(wait))
@@ -192,3 +215,6 @@ func (e *Env) relieve() {
 		}
 	}
 }
+
+// Overdrawn reports whether memtables, with those of databases that are being opened, have over twice their budget.
+func (e *Env) Overdrawn() bool { return e.used.Load()+e.openingBytes.Load() > 2*e.MemtableBytes }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/objstore"
@@ -27,11 +29,47 @@ type Upload struct {
 
 // Upload waits until the node has room for another value in flight, and then
 // stores data in the background. The caller must not modify data afterwards.
+// If other databases have the room and make no progress, it returns only when data is stored.
 func (d *DB) Upload(ctx context.Context, data []byte) (*Upload, error) {
 	room := min(int64(len(data)), d.env.UploadBytes)
-	if err := d.reserveUpload(ctx, room); err != nil {
-		return nil, err
+	if len(d.uploadTurn) == 0 && d.tryReserveUpload(room) == nil {
+		return d.startUpload(ctx, data, room), nil
 	}
+	defer base.Stall(ctx)()
+	select {
+	case d.uploadTurn <- struct{}{}: // a database's uploads go in order, so that small ones cannot starve a large one
+		defer func() { <-d.uploadTurn }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	began := d.env.Clock.Now()
+	for retry := d.tryReserveUpload(room); retry != nil; retry = d.tryReserveUpload(room) {
+		if d.othersHaveStalled(began) {
+			return d.uploadAndWait(ctx, data)
+		}
+		select {
+		case <-retry:
+		case <-time.After(stallPoll):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	return d.startUpload(ctx, data, room), nil
+}
+
+// uploadAndWait needs no room, since its caller holds the value for as long, as it would while it waited for some.
+func (d *DB) uploadAndWait(ctx context.Context, data []byte) (*Upload, error) {
+	u := d.startUpload(ctx, data, 0)
+	select {
+	case <-u.done:
+		return u, nil
+	case <-ctx.Done():
+		u.Release()
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (d *DB) startUpload(ctx context.Context, data []byte, room int64) *Upload {
 	u := &Upload{Ref: blob.Describe(d.newID(), data), db: d, done: make(chan struct{})}
 	u.data.Store(&data)
 	ctx, u.cancel = context.WithCancel(objstore.WithPriority(d.ctx, objstore.PriorityOf(ctx)))
@@ -47,7 +85,7 @@ func (d *DB) Upload(ctx context.Context, data []byte) (*Upload, error) {
 		d.releaseUpload(room)
 		close(u.done)
 	}()
-	return u, nil
+	return u
 }
 
 // uploadRoom counts the bytes of a node's uploads. Those of one database may never end, if the store refuses
@@ -55,6 +93,7 @@ func (d *DB) Upload(ctx context.Context, data []byte) (*Upload, error) {
 type uploadRoom struct {
 	mu       sync.Mutex
 	used     int64
+	movedAt  clock.Instant // when room was last taken or given back
 	released chan struct{} // closed by the next release; nil if nobody waits
 }
 
@@ -68,6 +107,7 @@ func (d *DB) tryReserveUpload(bytes int64) (retry <-chan struct{}) {
 	}
 	if r.used+bytes <= limit {
 		r.used, d.uploadingBytes = r.used+bytes, d.uploadingBytes+bytes
+		r.movedAt = d.env.Clock.Now()
 		return nil
 	}
 	if r.released == nil {
@@ -76,26 +116,11 @@ func (d *DB) tryReserveUpload(bytes int64) (retry <-chan struct{}) {
 	return r.released
 }
 
-// reserveUpload serves a database's uploads in order, so that small ones cannot starve a large one.
-func (d *DB) reserveUpload(ctx context.Context, bytes int64) error {
-	if len(d.uploadTurn) == 0 && d.tryReserveUpload(bytes) == nil {
-		return nil
-	}
-	defer base.Stall(ctx)()
-	select {
-	case d.uploadTurn <- struct{}{}:
-		defer func() { <-d.uploadTurn }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	for retry := d.tryReserveUpload(bytes); retry != nil; retry = d.tryReserveUpload(bytes) {
-		select {
-		case <-retry:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-	return nil
+func (d *DB) othersHaveStalled(waitingSince clock.Instant) bool {
+	r := &d.env.uploadRoom
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return d.uploadingBytes == 0 && d.env.Clock.Now().Sub(min(r.movedAt, waitingSince)) >= stallLimit
 }
 
 func (d *DB) releaseUpload(bytes int64) {
@@ -103,6 +128,9 @@ func (d *DB) releaseUpload(bytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.used, d.uploadingBytes = r.used-bytes, d.uploadingBytes-bytes
+	if bytes > 0 {
+		r.movedAt = d.env.Clock.Now()
+	}
 	if r.released != nil {
 		close(r.released)
 		r.released = nil

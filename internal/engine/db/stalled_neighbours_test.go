@@ -11,8 +11,7 @@ import (
 )
 
 // The store refuses one database's packs, and its last commit has taken the node well over its budget.
-func TestKnownBugALargeCommitGoesThoughAStalledDatabaseHasAHugeOne(t *testing.T) {
-	// Shows as: the sound database's commit gave: ... deadline exceeded
+func TestALargeCommitGoesThoughAStalledDatabaseHasAHugeOne(t *testing.T) {
 	inWorld(t, func(w *world) {
 		env := smallNode(w.T, refusing{w.store.Bucket("a"), func(name string) bool { return strings.HasPrefix(name, w.id.String()+"/pack/") }}, 2<<20)
 		w.commit(w.openIn(env, db.Options{}), set("huge", strings.Repeat("x", 3<<20)))
@@ -24,8 +23,7 @@ func TestKnownBugALargeCommitGoesThoughAStalledDatabaseHasAHugeOne(t *testing.T)
 }
 
 // The store refuses the blobs of two databases, and each has one as large as the node's budget for uploads.
-func TestKnownBugAnUploadGoesThoughTwoStalledDatabasesHaveHugeOnes(t *testing.T) {
-	// Shows as: the sound database's upload gave: context deadline exceeded
+func TestAnUploadGoesThoughTwoStalledDatabasesHaveHugeOnes(t *testing.T) {
 	inWorld(t, func(w *world) {
 		cfg := dbtest.NewEnv(w, refusing{w.store.Bucket("a"), func(name string) bool {
 			return strings.Contains(name, "/blob/") && !strings.HasPrefix(name, w.id.String())
@@ -43,5 +41,26 @@ func TestKnownBugAnUploadGoesThoughTwoStalledDatabasesHaveHugeOnes(t *testing.T)
 			w.Fatalf("the sound database's upload gave: %v", err)
 		}
 		u.Release()
+	})
+}
+
+func TestNoNumberOfStalledDatabasesEmptiesTheReserve(t *testing.T) {
+	inWorld(t, func(w *world) {
+		env := smallNode(w.T, refusing{w.store.Bucket("a"), func(name string) bool {
+			return strings.Contains(name, "/pack/") && !strings.HasPrefix(name, w.id.String())
+		}}, 2<<20)
+		accepted := 0
+		for i := range 20 {
+			if w.commitWithin(time.Minute, dbtest.OpenIn(w, env, tenantID(i+1), db.Options{}), "key", strings.Repeat("x", 200<<10)) == nil {
+				accepted++
+			}
+		}
+		if accepted > 12 {
+			w.Errorf("%d commits of 200 KiB are held in a budget of 2 MiB", accepted)
+		}
+		sound := w.openIn(env, db.Options{})
+		for _, kib := range []int{300, 300, 1000, 300} {
+			w.must(w.commitWithin(20*time.Second, sound, "key", strings.Repeat("x", kib<<10)))
+		}
 	})
 }
