@@ -100,14 +100,24 @@ func watchMemory(ctx context.Context, thin func(excessBytes int64), shed func())
 		}
 		metrics.Read(samples)
 		live, limit, cycle := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
-		if tight := limit / 6 * 5; live > tight && cycle >= thinned {
-			thin(int64(live - tight))
+		used, _ := memoryInUse() // a crowd's stacks and scattered objects can pass the limit with less that is live
+		if excess := max(int64(live)-int64(limit/6*5), int64(used)-int64(limit)); excess > 0 && cycle >= thinned {
+			thin(excess)
 			thinned = cycle + 2
 		}
 		if live > limit/20*19 && cycle >= settled {
 			shed()
 			settled = cycle + 2 // the one under way may still count what has been shed
 		}
+	}
+}
+
+// shed fails no statement on a guess while commits have the memory, as after the takeover of a larger node's. Only a checkpoint frees that.
+func (p *Process) shed() {
+	if p.lifecycleManager.Env.Overdrawn() {
+		p.engine.ShedHolders()
+	} else {
+		p.engine.Shed()
 	}
 }
 

@@ -475,7 +475,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.hasSQL.Store(true)
 	p.forgetDropped()
 	watching, stop := context.WithCancel(context.Background())
-	go watchMemory(watching, p.engine.Thin, p.engine.Shed)
+	go watchMemory(watching, p.engine.Thin, p.shed)
 	p.onClose(stop)
 	p.server, err = wire.Start(listener, wire.Config{
 		Engine: p.engine, TLS: cfg.TLS, RequireTLS: cfg.RequireTLS,

@@ -1,17 +1,14 @@
 # Open: a small node exceeds `--memory` when it replays a huge commit
 
-A node of 256 MiB takes over a database whose log has a commit that a node of 4 GiB made. The replay holds the decoded record and the memtable's copy of it at once.
+A review found that a node of 256 MiB passed its memory, and refused reads with 3170, when it took over a commit of 126 MB from a larger node. The replay held the decoded record and the memtable's copy at once.
 
-A prototype had the memtable point into the record for large values, and so make no copy of them. These are peaks of single runs.
+Two parts are fixed:
 
-| the commit | now | with the prototype |
-|---|---|---|
-| 2,100 rows of 60 KB | 306 MiB | 241 MiB |
-| a million rows of 80 bytes | 290 MiB, and the first read got 3170 | 321 MiB, and likewise |
+- A takeover reads a group of over 32 MiB as a stream, from the store through zstd into the memtable, and starts that memtable again if it fails. Such a group is no longer fetched ahead.
+  Tests: `TestAHugeGroupIsNeverHeldWhole` and `TestATakeoverReplaysAHugeCommitWhole`.
+- While commits have twice their share, the last resort no longer fails a statement on a guess. Test: `TestANodeKnowsThatItsCommitsHaveItsMemory`.
 
-So that helps only large rows, with little to spare, and it adds a case to every read of a memtable. It was not kept. Decoding the record as a stream was not tried. That would save the copy
-for small rows too, but a commit may have 128 MiB, each of its rows takes over 30 bytes more in a memtable, and its checkpoint needs memory besides.
+What is left is the memtable and its checkpoint. With 2,100 large rows that node still passed its 256 MiB, and with a million and a half small ones it reached 447.
+An earlier prototype, whose memtable pointed into the record, failed for the same reason. The cure would be for a takeover to write such a commit to scratch packs, and to serve from those. That changes recovery and checkpoints both.
 
-In a longer run with the small rows, and no prototype, the node answered again within seconds, but peaked at 406 MiB.
-
-The cure would be for a takeover to write such a commit to scratch packs, as a long reader does, and to serve from those. That changes recovery and checkpoints both. The README's known issues have the bug.
+We also tried a lower limit for a small node's heap, since its resident size passes `--memory` when it is busy. But up to 86 MiB of that is the program's own file, which the kernel can drop, so that was undone.

@@ -1,8 +1,11 @@
 package codec
 
 import (
+	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"runtime"
 
 	"github.com/klauspost/compress/zstd"
@@ -91,4 +94,29 @@ func Decompress(block []byte, limitBytes int) ([]byte, error) {
 		return nil, fmt.Errorf("block holds %d bytes, not %d", len(data), size)
 	}
 	return data, nil
+}
+
+// DecompressStream is Decompress for a block that is too large to hold. use must read all the bytes that it is given.
+func DecompressStream(block io.Reader, limitBytes int, use func(*bufio.Reader) error) error {
+	in := bufio.NewReader(block)
+	method, err := in.ReadByte()
+	size, sizeErr := binary.ReadUvarint(in)
+	data := &io.LimitedReader{R: in, N: int64(size) + 1} // the last is left over, unless the block is too long
+	switch {
+	case err != nil || sizeErr != nil || size > uint64(limitBytes):
+		return errors.New("block has no valid header")
+	case method == methodZstd:
+		stream := must(zstd.NewReader(in, zstd.WithDecoderConcurrency(1)))
+		defer stream.Close()
+		data.R = stream
+	case method != methodNone:
+		return fmt.Errorf("unknown compression method %d", method)
+	}
+	buffered := bufio.NewReader(data)
+	if err := use(buffered); err != nil {
+		return err
+	} else if _, err := buffered.ReadByte(); err != io.EOF || data.N != 1 {
+		return fmt.Errorf("block does not end after its %d bytes", size)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 
@@ -153,6 +154,14 @@ func (r *replayer) extend(ctx context.Context, groups []wal.Group) error {
 	if r.last == r.held() {
 		return nil
 	}
+	var applyHuge wal.ApplyStream
+	streamed := false
+	if !r.standby { // which has readers, and takes only what it has room for
+		applyHuge = func(commit base.Commit, payload io.Reader) error {
+			streamed = true
+			return r.applyInPieces(commit, payload)
+		}
+	}
 	_, err := r.log.ReplayWithin(ctx, r.groups, r.last, r.spareBytes(), func(record wal.Record) error {
 		batch, err := kv.DecodeBatch(record.Payload)
 		if err != nil {
@@ -162,12 +171,14 @@ func (r *replayer) extend(ctx context.Context, groups []wal.Group) error {
 		if cost > r.spareBytes() {
 			return errStandbyFull
 		}
-		r.room.charge(cost)
-		r.table.charged += cost
+		r.charge(cost)
 		r.table.Apply(record.Seq, batch)
 		r.last = record.Commit
 		return nil
-	})
+	}, applyHuge)
+	if err != nil && streamed { // the memtable may have a part of a commit
+		r.rewind()
+	}
 	if r.last.Seq < r.checkpoint.Seq || r.last.Seq > r.held().Seq {
 		panic(fmt.Sprintf("db: a replayer is at commit %d, outside the %d to %d that it holds", r.last.Seq, r.checkpoint.Seq, r.held().Seq))
 	}
@@ -175,6 +186,20 @@ func (r *replayer) extend(ctx context.Context, groups []wal.Group) error {
 		return errStandbyFull
 	}
 	return err
+}
+
+func (r *replayer) charge(bytes int64) {
+	r.room.charge(bytes)
+	r.table.charged += bytes
+}
+
+func (r *replayer) applyInPieces(commit base.Commit, payload io.Reader) error {
+	const pieceBytes = 1 << 20
+	r.last = commit
+	return kv.DecodeInPieces(payload, pieceBytes, func(piece kv.Batch) {
+		r.charge(memtable.Cost(piece))
+		r.table.ApplyPiece(commit.Seq, piece)
+	})
 }
 
 // finish replays the tail that a takeover found after the archives. The takeover

@@ -8,10 +8,10 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-// checkApplied verifies that a commit is later than the one before. It also verifies that a search from the
+// checkApplied verifies that a commit is no earlier than the one before. It also verifies that a search from the
 // head of the list, which uses neither the finger nor the index that put did, finds each of the commit's writes as the newest version.
 func (t *Table) checkApplied(seq base.Seq, b kv.Batch) error {
-	if seq <= t.last {
+	if seq < t.last {
 		return fmt.Errorf("commit %d is applied after commit %d", seq, t.last)
 	}
 	for _, w := range b.Writes {

@@ -12,6 +12,7 @@
 package memtable
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -40,6 +41,14 @@ type clearing struct {
 // Apply adds a commit, which must be later than all before it. Readers must not
 // ask for seq until Apply has returned.
 func (t *Table) Apply(seq base.Seq, b kv.Batch) {
+	if invariants.Enabled && seq <= t.last {
+		invariants.Must("memtable", fmt.Errorf("commit %d is applied after commit %d", seq, t.last))
+	}
+	t.ApplyPiece(seq, b)
+}
+
+// ApplyPiece is Apply for a part of a commit. The clears must come first, and no key twice.
+func (t *Table) ApplyPiece(seq base.Seq, b kv.Batch) {
 	for _, span := range b.Clears {
 		clears := append(t.clearings(), clearing{span.Clone(), seq})
 		t.clears.Store(&clears)

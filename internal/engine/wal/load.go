@@ -30,6 +30,13 @@ func (g Group) DecodedBytes() int64 { return int64(codec.DecompressedBytes(g.Bod
 func (l Log) Load(ctx context.Context, aheadBytes, limitBytes int64,
 	produce func(_ context.Context, send func(Group) error) error, use func(context.Context, Group) error,
 ) error {
+	return l.load(ctx, aheadBytes, limitBytes, false, produce, use)
+}
+
+// load can leave the body of a huge group in the store.
+func (l Log) load(ctx context.Context, aheadBytes, limitBytes int64, leaveHuge bool,
+	produce func(_ context.Context, send func(Group) error) error, use func(context.Context, Group) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	room, queue := semaphore.NewWeighted(aheadBytes), make(chan chan Group, loadAhead)
 	send := func(g Group) error {
@@ -40,7 +47,7 @@ func (l Log) Load(ctx context.Context, aheadBytes, limitBytes int64,
 			return err
 		}
 		loaded := make(chan Group, 1)
-		if g.Spilled() {
+		if g.Spilled() && !(leaveHuge && g.isHuge()) {
 			group.Go(func() (err error) {
 				if g.Body, err = l.Blobs.Read(ctx, g.Spill); err == nil {
 					loaded <- g

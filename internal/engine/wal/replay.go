@@ -143,21 +143,26 @@ const (
 // Replay calls apply with each record in groups that comes after the given
 // commit, in order and without a gap, and returns the last commit.
 func (l Log) Replay(ctx context.Context, groups []Group, after base.Commit, apply func(Record) error) (base.Commit, error) {
-	return l.ReplayWithin(ctx, groups, after, math.MaxInt64, apply)
+	return l.ReplayWithin(ctx, groups, after, math.MaxInt64, apply, nil)
 }
 
 // ReplayWithin is Replay, but stops with a *LargeGroupError at or before a group that takes over limitBytes.
-func (l Log) ReplayWithin(ctx context.Context, groups []Group, after base.Commit, limitBytes int64, apply func(Record) error) (base.Commit, error) {
+// Unless applyHuge is nil, it is given the records of huge groups instead. An error may then follow a part of one.
+func (l Log) ReplayWithin(ctx context.Context, groups []Group, after base.Commit, limitBytes int64, apply func(Record) error, applyHuge ApplyStream) (base.Commit, error) {
 	type decoding struct {
 		records chan []Record // closed if the group cannot be decoded
 		bytes   int64         // of room
+		huge    *Group        // which is not decoded ahead
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	aheadBytes := max(min(replayAheadBytes, limitBytes), 1)
 	room, ahead := semaphore.NewWeighted(aheadBytes), make(chan decoding, replayAhead)
 	from := after.Seq
 	decode := func(ctx context.Context, g Group) error {
-		d := decoding{make(chan []Record, 1), min(g.DecodedBytes(), aheadBytes)}
+		d := decoding{records: make(chan []Record, 1), bytes: min(g.DecodedBytes(), aheadBytes)}
+		if applyHuge != nil && g.isHuge() {
+			d.huge = &g
+		}
 		if err := room.Acquire(ctx, d.bytes); err != nil {
 			return err
 		}
@@ -168,6 +173,10 @@ func (l Log) ReplayWithin(ctx context.Context, groups []Group, after base.Commit
 		}
 		group.Go(func() error {
 			defer close(d.records)
+			if d.huge != nil {
+				d.records <- nil
+				return nil
+			}
 			records, err := l.Records(ctx, g)
 			if err == nil {
 				d.records <- records
@@ -178,7 +187,7 @@ func (l Log) ReplayWithin(ctx context.Context, groups []Group, after base.Commit
 	}
 	group.Go(func() error {
 		defer close(ahead)
-		return l.Load(ctx, aheadBytes, limitBytes, func(_ context.Context, send func(Group) error) error {
+		return l.load(ctx, aheadBytes, limitBytes, applyHuge != nil, func(_ context.Context, send func(Group) error) error {
 			for _, g := range groups {
 				if g.Last().Seq <= from {
 					continue
@@ -195,6 +204,12 @@ func (l Log) ReplayWithin(ctx context.Context, groups []Group, after base.Commit
 			records, ok := <-d.records
 			if !ok {
 				return nil // the group that failed reports why
+			}
+			if d.huge != nil {
+				if err := l.stream(ctx, *d.huge, after.Seq, applyHuge); err != nil {
+					return err
+				}
+				after = d.huge.Last()
 			}
 			for _, r := range records {
 				if r.Seq <= from {

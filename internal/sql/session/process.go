@@ -53,10 +53,16 @@ func (e *Engine) Running(request activity.Request) []activity.RunningStatement {
 // Thin is for a node whose memory is getting tight. It ends sessions only if, little by little, they have as much again as all working memory.
 func (e *Engine) Thin(excessBytes int64) { e.workMemory.Thin(excessBytes, e.workMemory.Bytes()) }
 
-// Shed is the last resort when the node is running out of memory. It evicts the largest session by the
-// estimates, or some of a crowd. If they blame nobody, it fails the statement that has run longest without sending a row.
+// ShedHolders evicts the largest session by the estimates, or some of a crowd. It reports false if they blame nobody.
+func (e *Engine) ShedHolders() bool {
+	work := e.workMemory
+	return work.Shed() || e.replyMemory.Shed() || work.Thin(work.Bytes()/8, work.Bytes()/2)
+}
+
+// Shed is the last resort when the node is running out of memory. If ShedHolders finds nobody,
+// it fails the statement that has run longest without sending a row.
 func (e *Engine) Shed() {
-	if work := e.workMemory; work.Shed() || e.replyMemory.Shed() || work.Thin(work.Bytes()/8, work.Bytes()/2) {
+	if e.ShedHolders() {
 		return
 	}
 	if suspect := e.processes.LongestSilent(time.Second / 2); suspect != nil {
