@@ -111,6 +111,31 @@ func TestTransactionOnAReplicaKeepsItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestTransactionOnAReplicaDescribesItsSnapshot(t *testing.T) {
+	r := newReplicaRig(t)
+	writer, c := r.dial("b", "root@/d").must("create table gone (id int auto_increment primary key)"), r.reader("c")
+	r.beginOnReplica(c)
+	writer.must("alter table t add w int", "drop table gone", "create table later (id int)")
+	for _, event := range []string{"do 0", "call varve.move('d', 'c')"} {
+		writer.must(event)
+		c.must("describe t", "show index from t", "show triggers", "show create table gone")
+		c.expect("(gone) (t)", "show tables")
+		c.expect("(2)", "select count(*) from information_schema.columns where table_schema = 'd' and table_name = 't'")
+		c.expect("(1 10)", "select * from t")
+	}
+}
+
+func TestQueryWhoseFunctionNeedsTheOwnerGoesThereBeforeItSendsRows(t *testing.T) {
+	r := newReplicaRig(t)
+	r.dial("b", "root@/d").must("create table job (id int primary key, body text)",
+		"insert job with recursive n (i) as (select 1 union all select i + 1 from n where i < 900) select i, repeat('x', 1000) from n",
+		"create function locked() returns int return is_used_lock('job')",
+		"create function listed() returns int return (select count(*) from information_schema.tables where table_schema = 'd')")
+	for _, function := range []string{"locked()", "listed()"} {
+		r.reader("c").must("select body, if(id = 900, " + function + ", 0) from job")
+	}
+}
+
 func TestReplicaFollowsChangesOfSchema(t *testing.T) {
 	r := newReplicaRig(t)
 	writer, c := r.dial("b", "root@/d"), r.reader("c")

@@ -42,6 +42,7 @@ const (
 	ChangesSession         // it sets a variable or takes a named lock
 	Writes                 // or locks rows for update
 	Locks                  // it has a locking clause
+	NeedsOwner             // it uses a named lock, AS OF or information_schema, which no replica can
 )
 
 // IsBuiltIn reports whether a call of a name, without a database, means one of the server's own functions.

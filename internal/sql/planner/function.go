@@ -32,6 +32,9 @@ type StoredFunction struct {
 // CallsFunctions reports whether the plan calls any stored function.
 func (q *Query) CallsFunctions() bool { return q.routineBytes > 0 }
 
+// NeedsOwner reports whether the query, or one of those, may come to something that no replica can do.
+func (q *Query) NeedsOwner() bool { return q.ReadsCatalog || q.effects&bind.NeedsOwner != 0 }
+
 // CallsLocker reports whether one of those has a locking clause.
 func (q *Query) CallsLocker() bool { return q.effects&bind.Locks != 0 }
 
@@ -164,6 +167,7 @@ func (f *effectFinder) visit(node any) {
 	case sqlparser.AliasedTableExpr:
 		if table, ok := node.Expr.(sqlparser.TableName); ok && table.Name.String() != "dual" {
 			f.Effects |= bind.ReadsRows
+			f.addIf(node.AsOf != nil || strings.EqualFold(table.DbQualifier.String(), sql.InformationSchemaDatabaseName), bind.NeedsOwner)
 			f.follow(parse.ViewObject, table.Name.String())
 		}
 	case sqlparser.Call:
@@ -190,7 +194,7 @@ func (f *effectFinder) visitCall(call *sqlparser.FuncExpr) {
 	traits := (&expr.Builder{Ctx: f.ctx}).TraitsOf(call.Name.Lowered(), len(call.Exprs))
 	f.addIf(traits&expr.Varies != 0, bind.Varies)
 	f.addIf(traits&expr.ReadsSession != 0, bind.ReadsSession)
-	f.addIf(traits&expr.ActsAsSession != 0, bind.ChangesSession)
+	f.addIf(traits&expr.ActsAsSession != 0, bind.ChangesSession|bind.NeedsOwner)
 }
 
 func (f *effectFinder) visitAssignment(node any) {

@@ -211,7 +211,7 @@ func (h *descriptionHost) lookOnce(ctx *sql.Context, names []string) ([]*storage
 	err := group.Wait()
 	for i := range entries {
 		if err == nil {
-			err = h.databases.keepStandIn(ctx, found[i])
+			found[i], err = h.databases.keepStandIn(ctx, found[i])
 		}
 		if err == nil && system.SameName(names[i], h.state.GetCurrentDatabase()) { // a statement can read the past of only one
 			found[i], err = h.databases.atMoment(ctx, found[i])

@@ -64,23 +64,31 @@ func (l *locator) look(ctx *sql.Context, name string) (d *storage.Database, err 
 		d, err = l.engine.reach(ctx, entry)
 	}
 	if err == nil {
-		err = l.keepStandIn(ctx, d)
+		d, err = l.keepStandIn(ctx, d)
 	}
 	return d, err
 }
 
-// keepStandIn has the rest of the statement see the same schema, if d is a stand-in.
-func (l *locator) keepStandIn(ctx context.Context, d *storage.Database) error {
-	if d.Elsewhere() == nil {
-		return nil
-	} else if main := l.tx.main; main != nil && main.database.ID() == d.Elsewhere().DB && !main.sawSchemaOf(ctx, d) {
-		return fmt.Errorf("%w: database '%s' has moved", base.ErrNotCommitted, d.Name())
+// keepStandIn takes what Engine.reach has found, and returns what to describe. The rest of the statement sees the same stand-in.
+func (l *locator) keepStandIn(ctx context.Context, d *storage.Database) (*storage.Database, error) {
+	main := l.tx.main
+	switch isMain := main != nil && main.database.ID() == idOf(d); {
+	case isMain && main.database.OnReplica(): // the owner may have a later schema than its snapshot
+		outline, err := main.database.OutlineIn(ctx, main.Txn, d, nil)
+		if err != nil {
+			return nil, err
+		}
+		d = storage.NewStandIn(d.Name(), outline, &base.Elsewhere{DB: idOf(d)})
+	case d.Elsewhere() == nil:
+		return d, nil
+	case isMain && !main.sawSchemaOf(ctx, d):
+		return nil, fmt.Errorf("%w: database '%s' has moved", base.ErrNotCommitted, d.Name())
 	}
 	if l.run.standIns == nil {
 		l.run.standIns = map[string]*storage.Database{}
 	}
 	l.run.standIns[system.Fold(d.Name())] = d
-	return l.memory.Hold(ctx, d.StandInBytes())
+	return d, l.memory.Hold(ctx, d.StandInBytes())
 }
 
 // sawSchemaOf reports whether the stand-in of a transaction's own database, which has moved, is known to have the schema of its snapshot.

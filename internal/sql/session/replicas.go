@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/feed"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -121,7 +122,7 @@ func (tx *txnManager) needOwner(d *storage.Database, what string) error {
 	switch {
 	case !d.OnReplica():
 		return nil
-	case tx.run.request.onReplica: // so no earlier statement has read it
+	case tx.run.request.onReplica && !tx.run.Has(rerun.Streamed): // so no earlier statement has read it
 		return tx.run.fail(&base.Elsewhere{DB: d.ID()})
 	}
 	return sqlerr.Unsupported.New("%s cannot be used in a transaction that has read from a replica; use it first, or SET varve_read_from = 'owner'", what)

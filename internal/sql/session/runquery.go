@@ -127,6 +127,8 @@ func (r *queryRunner) enter(q *planner.Query, env *expr.Env) error {
 			return err
 		} else if err := r.tx.admitSharer(env.Ctx, d, q); err != nil {
 			return err
+		} else if d.OnReplica() && r.run.request.onReplica && q.NeedsOwner() { // once it has sent rows, it cannot be passed on
+			return r.tx.needOwner(d, "This query")
 		} else if r.tx.mayAwaitNamedLock(q) {
 			t.WatchReads()
 		}

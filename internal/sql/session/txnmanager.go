@@ -69,7 +69,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	if main := tx.main; main != nil && main.database == d {
 		tx.advise(main)
 		return main.Txn, tx.checkSchema()
-	} else if main != nil {
+	} else if main != nil && !main.database.OnReplica() { // whose snapshots outlast it
 		// The main database may have stopped and been opened again under the same name.
 		if err := main.database.Err(); err != nil {
 			return nil, err

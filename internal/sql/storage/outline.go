@@ -31,25 +31,31 @@ func (d *Database) Outline(ctx context.Context, hold func(context.Context, int64
 		return d.outline, nil
 	}
 	_, err = d.m.Run(ctx, txn.Options{ReadOnly: true}, func(tx *txn.Txn) error {
-		o = &Outline{Tables: map[string]TableOutline{}, Ancestors: d.m.DB().Ancestors()}
-		return each(tx.Scan(ctx, catalog.Schema, kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
-			if hold != nil {
-				if err := hold(ctx, decodedPerStoredByte*int64(len(stored))); err != nil {
-					return err
-				}
-			}
-			o.Descriptions = append(o.Descriptions, Description{bytes.Clone(key), bytes.Clone(stored)})
-			if !catalog.Entries.Contains(key) {
-				return nil
-			}
-			e, err := d.cachedEntry(key, stored)
-			if err == nil && e.layout != nil {
-				o.Tables[e.Table.Name], err = d.outlineTable(ctx, tx, e)
-			}
-			return err
-		})
+		o, err = d.OutlineIn(ctx, tx, d, hold)
+		return err
 	})
 	return o, err
+}
+
+// OutlineIn returns the outline that a transaction sees. The counters, which no snapshot has, come from the owner's database or its stand-in.
+func (d *Database) OutlineIn(ctx context.Context, tx *txn.Txn, owners *Database, hold func(context.Context, int64) error) (*Outline, error) {
+	o := &Outline{Tables: map[string]TableOutline{}, Ancestors: d.m.Source().Ancestors()}
+	return o, each(tx.Scan(ctx, catalog.Schema, kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
+		if hold != nil {
+			if err := hold(ctx, decodedPerStoredByte*int64(len(stored))); err != nil {
+				return err
+			}
+		}
+		o.Descriptions = append(o.Descriptions, Description{bytes.Clone(key), bytes.Clone(stored)})
+		if !catalog.Entries.Contains(key) {
+			return nil
+		}
+		e, err := d.cachedEntry(key, stored)
+		if err == nil && e.layout != nil {
+			o.Tables[e.Table.Name], err = owners.outlineTable(ctx, tx, e)
+		}
+		return err
+	})
 }
 
 func (d *Database) outlineTable(ctx context.Context, tx *txn.Txn, e *entry) (TableOutline, error) {
