@@ -87,3 +87,6 @@ func (c *Cache) watch(d *storage.Database) {
 		c.plans.DeleteFunc(func(variants []*Query) bool { return variants[0].database == d })
 	}()
 }
+
+// DropPlans frees what plans keep of their databases' schemas, which their own sizes leave out.
+func (c *Cache) DropPlans() { c.plans.DeleteFunc(func([]*Query) bool { return true }) }

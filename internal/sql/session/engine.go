@@ -110,6 +110,7 @@ type Engine struct {
 	replayBudget  *semaphore.Weighted
 	workMemory    *workmem.Pool
 	replyMemory   *workmem.Pool // see Session.admitReply
+	cachesDropped time.Time     // by DropCaches, which is for one goroutine
 	now           func() time.Time
 	spill         *spill.Dir
 	rehearsing    atomic.Bool

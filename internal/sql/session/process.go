@@ -59,6 +59,17 @@ func (e *Engine) ShedHolders() bool {
 	return work.Shed() || e.replyMemory.Shed() || work.Thin(work.Bytes()/8, work.Bytes()/2)
 }
 
+// DropCaches frees the schemas that databases and plans keep. It reports false if it has lately done so, and that has not helped.
+func (e *Engine) DropCaches() bool {
+	if time.Since(e.cachesDropped) < 10*time.Second {
+		return false
+	}
+	e.cachesDropped = time.Now()
+	e.catalog.DropCaches()
+	e.plans.DropPlans()
+	return true
+}
+
 // Shed is the last resort when the node is running out of memory. If ShedHolders finds nobody,
 // it fails the statement that has run longest without sending a row.
 func (e *Engine) Shed() {

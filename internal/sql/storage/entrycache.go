@@ -3,6 +3,8 @@ package storage
 import (
 	"sync"
 	"weak"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
 )
 
 // maxRetainedBytes is how much of its descriptions, as stored, a database keeps decoded while nothing uses them.
@@ -47,4 +49,13 @@ func (c *entryCache) put(key string, e *entry) {
 		c.retained[key] = e
 		c.bytes += len(e.stored)
 	}
+}
+
+// DropCaches frees the schema that d keeps in memory: up to several megabytes, which on a node of many databases can be much.
+func (d *Database) DropCaches() {
+	d.triggers.Store(nil)
+	d.m.CacheSchema(catalog.Schema)
+	d.entries.mu.Lock()
+	defer d.entries.mu.Unlock()
+	d.entries.retained, d.entries.bytes = nil, 0
 }

@@ -101,6 +101,20 @@ func TestADatabaseDoesNotKeepItsTriggersParsed(t *testing.T) {
 	})
 }
 
+func TestAShortageFreesTheTextOfTriggers(t *testing.T) {
+	r, c := withTable(t, wire.Config{})
+	for n := range 3 {
+		c.must(fmt.Sprintf("create trigger g%d before insert on t for each row set @a = '%s'", n, strings.Repeat("a", 1<<20)))
+	}
+	c.must("delete from t where id = -1")
+	before := liveBytes()
+	r.engine.DropCaches()
+	if freed := before - liveBytes(); freed < 9<<19 {
+		t.Errorf("%d bytes were freed, of 3 MiB as stored and 3 MiB decoded", freed)
+	}
+	c.must("insert into t values (3, 30)").expect("(1048576)", "select length(@a)")
+}
+
 func TestAnImportsLargeChunkAsksForRoom(t *testing.T) {
 	r, c := withTable(t, wire.Config{})
 	columns := "id int"
