@@ -34,13 +34,14 @@ func TestTemporaryTablesOutliveMovesAndTheirDatabasesOwner(t *testing.T) {
 
 	execute(t, conn, "BEGIN; DELETE FROM x")
 	c.members["node2"].Kill()
+	// A COMMIT that was sent before the loss was noticed would have an unknown outcome, and leave the table in doubt.
+	c.await("another node serves the database", func() bool {
+		_, err := admin.ExecContext(t.Context(), "SHOW TABLES FROM shop")
+		return err == nil
+	})
 	if _, err := conn.ExecContext(t.Context(), "COMMIT"); err == nil {
 		t.Fatal("a transaction on a dead node committed")
 	}
-	c.await("another node serves the database", func() bool {
-		_, err := conn.ExecContext(t.Context(), "SELECT 1 FROM x")
-		return err == nil
-	})
 	addRow()
 }
 

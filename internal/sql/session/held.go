@@ -110,7 +110,11 @@ func (s *Session) voidHeld(cause error, lost bool) error {
 		s.tx.abort()
 		s.tx.mode, s.loss = txnmode.Lost, loss{cause: sqlerr.Translate(err)}
 	}
+	tables := s.vars.Temporary
 	s.retrier.restore(&s.held.from)
+	if s.vars.Temporary != tables && sqlerr.UnknownOutcome.Is(sqlerr.Translate(err)) {
+		s.tx.doubtTemporary()
+	}
 	s.router.noteLocalChange()
 	s.held.void = err
 	return err

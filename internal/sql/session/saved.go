@@ -89,11 +89,7 @@ func (tx *txnManager) save() savedState {
 
 // restore puts back all but the transaction.
 func (c *core) restore(saved *savedState) {
-	tables := c.vars.Temporary
 	c.vars.Swap(saved.variables)
-	if tables.HasDoubts() {
-		c.vars.Put(variable.TemporaryTables, variable.NewValue(c.vars.Temporary.KeepingDoubts(tables), nil))
-	}
 	saved.variables = nil
 	if saved.prepared != nil {
 		for name := range c.vars.AllPrepared() {

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
@@ -124,8 +125,8 @@ func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 	// A replay that wants more numbers than the first run reserved must not be given its draw.
 	const countShift = 40
 	counter := uint64(w.def.Counter.ID) ^ uint64(count)<<countShift
-	if w.db.private != nil { // each temporary table has IDs of its own
-		counter ^= w.db.private.id
+	if w.db.private != nil { // each temporary table has IDs of its own, and a replay may make it anew
+		counter ^= codec.Sum([]byte(w.db.name + "." + w.def.Name))
 	}
 	first, err := session(w.ctx).Draw(counter, func() (uint64, error) {
 		if first, ok := w.counter.Reserve(series, uint64(count), limit); ok {

@@ -134,6 +134,9 @@ func (t *Temporary) Export(whole bool) TemporaryUpdate {
 	return TemporaryUpdate{p.id, p.ids.Last(), t.lastAuto, t.db.name, changes.All, t.keys.Writes(changes), false}
 }
 
+// NoteDropped has the next Export be whole, since a drop that has reached the other node may yet be undone.
+func (t *Temporary) NoteDropped() { t.log.unexported = txn.Changes{All: true} }
+
 func (t *Temporary) agree() {
 	t.log.exports++
 	t.exports, t.log.unexported = t.log.exports, txn.Changes{}

@@ -94,18 +94,15 @@ func (s *Tables) InDoubt() *Tables {
 	return of(all)
 }
 
-// HasDoubts reports whether any table is in doubt.
-func (s *Tables) HasDoubts() bool {
-	return slices.ContainsFunc(s.list(), func(t named) bool { return t.inDoubt })
-}
-
-// KeepingDoubts returns tables that are to replace later ones. Going back cannot settle what became of a commit.
-func (s *Tables) KeepingDoubts(later *Tables) *Tables {
-	all := slices.Clone(s.list())
-	for i, t := range all {
-		all[i].inDoubt = t.inDoubt || slices.ContainsFunc(later.list(), func(l named) bool { return l.inDoubt && l.ID() == t.ID() })
+// GiveWayTo comes before other tables take their place in a session.
+func (s *Tables) GiveWayTo(next *Tables) {
+	kept := next.list()
+	for i, t := range s.list() {
+		same := func(n named) bool { return n.ID() == t.ID() }
+		if (i >= len(kept) || !same(kept[i])) && !slices.ContainsFunc(kept, same) {
+			t.NoteDropped()
+		}
 	}
-	return of(all)
 }
 
 // Export has an update for every table. Unless the other node has none of them yet, each holds only what has changed.

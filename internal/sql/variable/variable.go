@@ -144,6 +144,7 @@ func (s *Set) Put(x Name, to Value) (err error) {
 	case []byte:
 		to.v = bytes.Clone(v)
 	case *temporary.Tables:
+		s.Temporary.GiveWayTo(v)
 		s.Temporary = v
 		s.charge(x, v.Bytes())
 		return nil

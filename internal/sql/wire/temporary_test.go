@@ -63,14 +63,17 @@ func TestForwardedReadsAfterAnUnknownOutcome(t *testing.T) {
 }
 
 func TestATransactionSentAheadLeavesItsTemporaryTablesInDoubt(t *testing.T) {
-	r, _ := withTable(t, wire.Config{})
-	c := r.dialRaw()
-	c.mustRun("create temporary table x select 7 as id")
-	c.mustRun("set varve_store_timeout = 1")
-	r.store.SetOutage("first", simstore.OneWay)
-	c.expectAhead("ok 50002 50002 50002", "begin", "insert into t select id, 0 from x", "delete from x", "commit")
-	r.store.SetOutage("first", simstore.NoOutage)
-	c.expectAhead("ok ok 1137", "set varve_store_timeout = 30", "rollback", "select * from x")
+	for _, change := range []string{"delete from x", "select remake()"} {
+		r, a := withTable(t, wire.Config{})
+		a.must("create function remake() returns int modifies sql data begin drop temporary table x; create temporary table x (id int); return 1; end")
+		c := r.dialRaw()
+		c.mustRun("create temporary table x select 7 as id")
+		c.mustRun("set varve_store_timeout = 1")
+		r.store.SetOutage("first", simstore.OneWay)
+		c.expectAhead("ok 50002 50002 50002", "begin", "insert into t select id, 0 from x", change, "commit")
+		r.store.SetOutage("first", simstore.NoOutage)
+		c.expectAhead("ok ok 1137", "set varve_store_timeout = 30", "rollback", "select * from x")
+	}
 }
 
 func TestForwardedTransactionSentAheadLeavesItsTemporaryTablesInDoubt(t *testing.T) {

@@ -138,8 +138,9 @@ func TestABackupOfRelease030LeavesWhatItCannotTellToTheOperator(t *testing.T) {
 		beforeAny := later()
 		r.runBackup("", "", toTheEnd)
 		r.say("shop", "second")
-		r.create("fresh")
+		fresh := r.create("staging").ID()
 		at := later()
+		r.must(r.Rename(r.ctx, "staging", "", "demo", false))
 		r.create("late")
 		r.setPassword("app", "new")
 		r.must(second(r.Restore(r.ctx, "shop", first, "copy")))
@@ -149,7 +150,8 @@ func TestABackupOfRelease030LeavesWhatItCannotTellToTheOperator(t *testing.T) {
 		r.cluster("", backup.End, "^$")
 		r.cluster("", beforeAny, "are not known")
 		c := r.cluster("", at, "app:new was left out.*"+old.String()+" was left out")
-		if got := fmt.Sprintf("%s %s %s %d", c.Accounts, c.Databases[0].Name, c.Databases[1].Name, len(c.Databases)); got != "[clerk:same] steady fresh 2" {
+		r.cluster("", at, fresh.String()+" was left out")
+		if got := fmt.Sprintf("%s %s %d", c.Accounts, c.Databases[0].Name, len(c.Databases)); got != "[clerk:same] steady 1" {
 			t.Errorf("recovered %s", got)
 		}
 		r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: at})), backup.ErrRefused)

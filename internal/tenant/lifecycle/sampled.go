@@ -115,14 +115,13 @@ func (c *Cluster) keepAgreedDatabases(ctx context.Context, store *backup.Store, 
 	for i, d := range all {
 		m, isAgreed := backups[i], i < len(both)
 		isNew := !isAgreed && slices.Contains(later, d)
-		isContested := slices.ContainsFunc(one, func(other backup.Entry) bool { return other != d && (other.ID == d.ID || other.Name == d.Name) })
 		switch {
 		case m.Latest == nil:
 			c.Lacks = append(c.Lacks, fmt.Sprintf("%s is lost, since no round of it had ended; varve recover %[1]s gives any earlier database of that name", d.Name))
 		case isAgreed && after[i].Name != d.Name:
 			c.Lacks = append(c.Lacks, fmt.Sprintf("database %v was left out, since it was called %s at one time, but a round calls it %s: if you want it, recover it by that ID", d.ID, d.Name, after[i].Name))
 		case isNew && at < m.Periods[0].From: // it had yet to be made
-		case isAgreed, isNew && !isContested && m.Latest.Horizon < m.Periods[0].From: // it had been created; a copy's history begins before it does
+		case isAgreed:
 			if err := c.addSampled(d, before[i], after[i]); err != nil {
 				return err
 			}
