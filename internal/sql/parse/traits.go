@@ -93,6 +93,11 @@ func traitsOfDefinition(ast sqlparser.Statement) Traits {
 		if ast.Temporary {
 			return UsesRows | Writes
 		}
+	case *AlterTable:
+		if ast.OnlyIndex {
+			_, drops := ast.Clauses[0].(*DropClause)
+			return definitionTraits | Destroys.when(drops)
+		}
 	case *Drop:
 		if ast.Temporary {
 			return UsesRows | Writes | Destroys
