@@ -88,8 +88,11 @@ func (t *Txn) keepRead(key []byte, span func() kv.Span) {
 	}
 }
 
+// keptReads covers all that a read-only transaction has read.
 func (t *Txn) keptReads() []shownRead {
-	if t.readSchema == nil {
+	if t.kept.all {
+		return []shownRead{{span: kv.Span{}, anyWrite: true}}
+	} else if t.readSchema == nil {
 		return t.kept.reads
 	}
 	return append(slices.Clip(t.kept.reads), shownRead{span: t.readSchema.span, anyWrite: true})
@@ -98,7 +101,7 @@ func (t *Txn) keptReads() []shownRead {
 // keptChanged reports whether a commit after the snapshot may have changed what a read-only transaction has read.
 func (t *Txn) keptChanged(upTo base.Seq) bool {
 	changed := func(read shownRead) bool { return t.m.recent.lastChange(read, t.snap.Seq(), upTo) != 0 }
-	return t.snap.Seq() < upTo && (t.kept.all || slices.ContainsFunc(t.keptReads(), changed))
+	return slices.ContainsFunc(t.keptReads(), changed)
 }
 
 func (t *Txn) advanceReadOnly() {

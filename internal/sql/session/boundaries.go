@@ -46,11 +46,20 @@ func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
 		}
 		next, action = b.transition(st)
 	}
-	if err := b.tx.admit(action); err != nil && (st.Kind == parse.Define || st.Is(parse.StandsAlone) || !b.tx.postponesRefusal(action)) {
+	if action == txnmode.Upgrade && b.mayWriteNothingStored(st) { // it keeps its snapshot until Session.UseTable
+		return nil
+	} else if err := b.tx.admit(action); err != nil && (st.Kind == parse.Define || st.Is(parse.StandsAlone) || !b.tx.postponesRefusal(action)) {
 		return err
 	}
 	b.tx.mode = next
 	return nil
+}
+
+func (b *boundaries) mayWriteNothingStored(st *parse.Statement) bool {
+	if explain, ok := st.AST.(*sqlparser.Explain); ok {
+		return !explain.Analyze
+	}
+	return (st.Kind == parse.Define || b.vars.Temporary != nil) && !st.Is(parse.Locks)
 }
 
 // transition looks up what follows from a statement that is about to run in a transaction.

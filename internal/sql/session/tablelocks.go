@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -238,7 +239,8 @@ func lockError(err error, table string) error {
 // UseTable implements storage.Session.
 func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Claim) error {
 	if c.Mode == tablelock.Write && (s.vars.Temporary != nil || s.run.statement.Kind == parse.Define) {
-		if err := s.tx.refuseWrite(d); err != nil {
+		_, action := s.tx.mode.On(txnmode.Write)
+		if err := cmp.Or(s.tx.admit(action), s.tx.refuseWrite(d)); err != nil {
 			return err
 		}
 	}
