@@ -49,3 +49,25 @@ func TestWhoDoesNotWaitBehindABacklogForAdmission(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveDoesNotWaitForItsHoldsToBeAdmitted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		contention.StartAdmissionControl(&w.contention)
+		for range 100 * contention.FirstTickets {
+			go contention.TakeTicket(w.Context(), &w.contention)
+		}
+		synctest.Wait()
+		for range 100 {
+			hold := w.Hold()
+			go func() {
+				defer hold.Release()
+				w.useRows(hold, 0, "a", "b")
+			}()
+		}
+		synctest.Wait()
+		began := time.Now()
+		if err := w.AwaitHolds(w.Context()); err != nil || time.Since(began) >= contention.RoundTime {
+			w.Errorf("the move waited for %v: %v", time.Since(began), err)
+		}
+	})
+}

@@ -154,6 +154,16 @@ func (a *admission) enter(ctx context.Context, holding bool) ticket {
 	return <-turn
 }
 
+// admitHolding lets in every statement that is Holding, with no ticket. Tickets can be down to a few a second.
+func (a *admission) admitHolding() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, turn := range a.queues[1] {
+		turn <- 0
+	}
+	a.queues[1] = nil
+}
+
 // leave takes a ticket back.
 func (a *admission) leave(t ticket) {
 	if t == 0 {
@@ -178,9 +188,9 @@ func (a *admission) waited() uint64 {
 }
 
 // needsAdmission is false for a OneShot transaction, which is too brief to matter, and
-// may be a part of another's statement.
+// may be a part of another's statement. It is false too for one that a move is waiting for.
 func (s *Scheduler) needsAdmission() bool {
-	return s.shared.admission.active.Load() && !s.opts.OneShot && !s.admitted && s.restarts == 0
+	return s.shared.admission.active.Load() && !s.opts.OneShot && !s.admitted && s.restarts == 0 && !s.statement.Holding.Raised()
 }
 
 // awaitAdmission waits for a ticket, or else for what is left of LockTimeout. The transaction holds no lock.

@@ -24,7 +24,10 @@ func (c *Controller) Init(d lock.Database, commits func() uint64) {
 }
 
 // Hurry lets the statements that have these urgencies pass all others, until calm is called.
-func (c *Controller) Hurry(urgencies []*lock.Urgency) (calm func()) { return c.locks.Hurry(urgencies) }
+func (c *Controller) Hurry(urgencies []*lock.Urgency) (calm func()) {
+	defer c.admission.admitHolding()
+	return c.locks.Hurry(urgencies)
+}
 
 // Stats counts what a database's schedulers have done.
 type Stats struct {
