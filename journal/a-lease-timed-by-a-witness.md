@@ -1,6 +1,6 @@
 # A lease timed by a witness
 
-A machine that is frozen with its clocks stopped wakes believing in its lease, and [answers stale reads](bugs/a-frozen-machine-dated-commits-early.md). This is the design that is to end that. It has been model-checked, and is not built.
+A machine that is frozen with its clocks stopped wakes believing in its lease, and [answers stale reads](bugs/a-frozen-machine-dated-commits-early.md). This is the design that is to end that. It has been model-checked, and [tried](#a-first-build), but is not in the program yet.
 
 ## The rule
 
@@ -31,5 +31,25 @@ The last is a limit of the first way, and no mistake to avoid: a witness should 
 ## Ways that were not taken
 
 - **A witness that has heard of every takeover** must be told of each, and so a dead one would hold up a recovery.
-- **The store's dates as the witness** would need a GET where the second way needs a PUT. But they tell whole seconds, against a lease of two, and [can be wrong](clocks.md).
 - **Moving the node's own clock on by what it has missed** would let a witness with a fast clock shorten a successor's wait.
+
+## A first build
+
+It took about 300 lines, and was not merged, because the main job did not finish on a node with no peer.
+
+- `clock.Witness` kept the readings, and let all who waited share a question. A session noted each request's arrival in its context, so that its accounts and its lease shared one reading.
+- Only `wal.Writer.ConfirmLease` and `tenant.Catalog.Sync` asked. A replica's lease, the fallback lease and the claims of named locks were not yet covered.
+- A peer was asked over one lasting connection, with 200 ms of patience.
+- The store's dates were the second witness, with a second allowed for their rounding. Without them, the survivor of two nodes could use no account until the system database had failed over, and a lone node would send two PUTs in a row for each statement.
+
+The mix was offered 5,000 transactions a second for 15 s, on eight cores, three times in turn with its parent, 4c591086. The cluster was the owner and one drained peer, on loopback.
+
+| case | commits a second | a cached read's median, ms | a sale's p99, ms | CPU for a commit, µs |
+|---|---|---|---|---|
+| cluster, `CALL`, before | 4,997-5,009 | 0.65-0.85 | 159-185 | 721-740 |
+| after | 4,972-5,012 | 1.44-1.58 | 155-168 | 836-874 |
+| cluster, defaults, before | 4,380-4,425 | 0.79-1.12 | 301-310 | 937-969 |
+| after | 4,373-4,400 | 2.07-2.54 | 313-316 | 1,038-1,066 |
+| alone, either way, after | not finished in 90 s, where 40 had been enough | | | |
+
+Alone, each statement waits 50-200 ms for the store, with its transaction's locks held. Why the run then did not end was not traced. The next things to try are to ask once for a transaction, which is all that promise 12 needs, and to ask while the statement runs.
