@@ -23,6 +23,15 @@ type Place struct {
 // value that is no array is its own first and last cell.
 func (p Path) Find(root *Place) []*Place { return p.findFrom([]*Place{root}) }
 
+// WithoutWrapping returns a path that finds cells only in arrays, as those of JSON_KEYS and JSON_SEARCH do.
+func (p Path) WithoutWrapping() Path {
+	p = slices.Clone(p)
+	for i := range p {
+		p[i].ofArray = true
+	}
+	return p
+}
+
 func (p Path) findFrom(found []*Place) []*Place {
 	mayRepeat := false
 	for _, l := range p {
@@ -82,7 +91,7 @@ func (l leg) step(v any, wrap bool) (_ any, found bool) {
 	}
 	array, isArray := v.([]any)
 	if !isArray {
-		return v, wrap && l.from.in(1) == 0
+		return v, wrap && !l.ofArray && l.from.in(1) == 0
 	}
 	if i := l.from.in(len(array)); i >= 0 && i < len(array) {
 		return array[i], true
@@ -103,7 +112,7 @@ func (l leg) follow(from *Place, add func(*Place) bool) {
 			}
 		}
 	case numbered && !isArray:
-		if l.from.in(1) <= 0 && l.to.in(1) >= 0 {
+		if !l.ofArray && l.from.in(1) <= 0 && l.to.in(1) >= 0 {
 			add(from)
 		}
 	case numbered:

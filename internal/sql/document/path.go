@@ -28,6 +28,7 @@ type leg struct {
 	kind     legKind
 	name     string // of a member
 	from, to index  // of cells, both included
+	ofArray  bool   // a value that is no array has no cells
 }
 
 type legKind int

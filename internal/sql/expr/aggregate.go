@@ -95,7 +95,7 @@ func (b *Builder) Aggregate(name string, args []Expr) (*Aggregate, error) {
 
 // Describe completes the column that holds the aggregate's result.
 func (a *Aggregate) Describe(c *Column) {
-	c.Computed, c.Padding, c.Extreme = true, a.Padding(), a.Members
+	c.Computed, c.Padding, c.Extreme, c.isAverage = true, a.Padding(), a.Members, a.Name == "avg"
 	if a.Name == "min" || a.Name == "max" {
 		c.Of = a.Args[0]
 	}

@@ -10,11 +10,12 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// Where a number is wanted, Varve converts an expression's value, and MySQL asks the expression itself. Two kinds tell those apart:
+// Where a number is wanted, Varve converts an expression's value, and MySQL asks the expression itself. Three kinds tell those apart:
 //
 //   - IF and CASE ask the result that they choose. IF(billable, duration, 0) is the text 01:30:00, but the number 13000, and not 1.
 //   - A user variable converts the value that it has by now, whatever its type was when the statement began.
 //     And it cuts off a double's fraction, which everything else rounds.
+//   - AVG makes an integer from a double, and so takes 2.5 to 2.
 
 // loss is the set of the numbers that come out wrong if they are converted from an expression's value.
 type loss uint8
@@ -40,6 +41,8 @@ func lossOf(e Expr) loss {
 	case *Column:
 		if e.Merged {
 			return lossOf(e.Of) & losesAll
+		} else if e.isAverage {
+			return losesIntegers
 		}
 	}
 	return 0
@@ -100,7 +103,9 @@ func asNumber(e Expr, to sql.Type) Expr {
 	case *shared:
 		return &shared{e.operand, asNumber(e.body, to), e.mention}
 	case *Column:
-		if members := membersOf(e.Of); members != nil {
+		if e.isAverage {
+			return coerce(e, types.Float64)
+		} else if members := membersOf(e.Of); members != nil {
 			return backToMembers(e, members)
 		}
 		return apply(lostNumber, to, e)

@@ -157,8 +157,7 @@ var (
 	}}
 	castToUnsigned = &Function{Name: "cast_unsigned", Eval: func(a *Arguments) any {
 		n := a.whole(0)
-		_, isDouble := a.at(0).number().(float64) // which MySQL makes a signed integer first
-		n, _ = n.clamp(64, !n.negative && !isDouble)
+		n, _ = n.clamp(64, !n.negative && !isDouble(a.at(0).number())) // which MySQL makes a signed integer first
 		return n.bits()
 	}}
 	castToFloat32 = &Function{Name: "cast_float", Eval: func(a *Arguments) any {

@@ -173,12 +173,19 @@ func (b *Builder) Unify(all []Expr) ([]Expr, error) {
 		shown[i] = Shown(e)
 	}
 	t := b.commonType(shown)
+	if known := withoutNulls(shown); len(known) == 1 && len(all) > 1 && some(known, kind.hasMembers) {
+		t = known[0].Type()
+	}
 	for i, e := range shown {
 		if !SameType(e.Type(), t) || e.Type() == longLiteral() {
 			shown[i] = coerce(e, t)
 		}
 	}
 	return shown, nil
+}
+
+func withoutNulls(all []Expr) []Expr {
+	return slices.DeleteFunc(slices.Clone(all), func(e Expr) bool { return kindOf(e.Type()) == kindNull })
 }
 
 // convertAll returns expressions whose values are those of type t. They may keep types of their own.
@@ -197,7 +204,7 @@ func convertAll(all []Expr, t sql.Type) []Expr {
 
 // commonType returns the type of a result that may be any of the candidates.
 func (b *Builder) commonType(candidates []Expr) sql.Type {
-	known := slices.DeleteFunc(slices.Clone(candidates), func(e Expr) bool { return kindOf(e.Type()) == kindNull })
+	known := withoutNulls(candidates)
 	if len(known) == 0 {
 		return types.Null
 	}

@@ -278,7 +278,7 @@ func (a *Arguments) part(path func(int) document.Path) (doc any, ok bool) {
 }
 
 func jsonKeys(a *Arguments) any {
-	doc, _ := a.part(a.singularPath)
+	doc, _ := a.part(func(i int) document.Path { return a.singularPath(i).WithoutWrapping() })
 	object, ok := doc.(map[string]any)
 	if !ok {
 		return nil

@@ -68,7 +68,7 @@ func search(a *Arguments) any {
 	}
 	var starts []*document.Place
 	for i := firstPath; i < len(a.values) && a.proceeds(); i++ {
-		starts = append(starts, a.path(i).Find(root)...)
+		starts = append(starts, a.path(i).WithoutWrapping().Find(root)...)
 	}
 	if len(a.values) <= firstPath {
 		starts = append(starts, root)

@@ -30,6 +30,8 @@ type Column struct {
 	Padding Padding
 	// Extreme is the type of the ENUM or SET column whose MIN or MAX it is, if it is one: see Stored.
 	Extreme sql.Type
+
+	isAverage bool // see asNumber
 }
 
 func (c *Column) Eval(env *Env) (any, error) { return row.Parsed(env.Ctx, env.Columns[c.ID]) }

@@ -111,7 +111,11 @@ func gtidSubtract() *Function {
 		if max(a.size(0), a.size(1)) > maxSetBytes {
 			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to gtid_subtract: a set may have at most %d bytes", maxSetBytes))
 		}
-		return eval(a)
+		difference := eval(a)
+		if sqlerr.WrongArguments.Is(a.err) {
+			a.err = sqlerr.Code{Number: 1772, State: "HY000"}.New("Malformed GTID set specification '%.200s' or '%.200s'.", a.Text(0), a.Text(1))
+		}
+		return difference
 	}
 	return f
 }

@@ -27,6 +27,7 @@ var (
 	shortMoment     = regexp.MustCompile(`^(\d\d)(\d\d)(\d\d?)(?:T?(\d\d?)(\d\d?)?(\d\d?)?(\.\d*)?())?(\D|$)`)
 
 	delimitedSpan = regexp.MustCompile(`^(-?)(?:(\d{1,9}) +(\d{1,9})(?::(\d+))?|(\d{1,18}):(\d+))(?::(\d+))?(\.\d*)?`)
+	exponent      = regexp.MustCompile(`^[eE][-+]?\d`) // which makes digits a number that is no TIME
 	compactSpan   = regexp.MustCompile(`^(-?)(\d{0,18})(\.\d*)?`)
 )
 
@@ -103,7 +104,9 @@ func (x value) moment(env *Env) reading {
 		return reading{Time: env.now().Truncate(day).Add(v.AsTimeDuration()), ok: true, timed: true}
 	}
 	text := x.spelled()
-	if kindOf(x.t).isNumber() {
+	if x.isNumberInDocument() {
+		return reading{}
+	} else if kindOf(x.t).isNumber() {
 		whole, _, _ := strings.Cut(text, ".")
 		widths := []int{len("yymmdd"), len("yyyymmdd"), len("yymmddhhmmss"), len("yyyymmddhhmmss")}
 		i := slices.IndexFunc(widths, func(width int) bool { return len(whole) <= width })
@@ -260,11 +263,22 @@ func (x value) hasDate(env *Env) bool {
 func (x value) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
 	if v, isSpan := x.v.(types.Timespan); isSpan {
 		return v.AsTimeDuration(), true, false
+	} else if kindOf(x.t) == kindJSON && !strings.Contains(x.spelled(), ":") {
+		return 0, false, false
 	} else if x.hasDate(env) {
 		r := x.moment(env)
 		return clockOf(r.Time), true, r.trailing
 	}
 	return parseSpan(x.spelled())
+}
+
+// isNumberInDocument finds a number that, unlike others, is no date.
+func (x value) isNumberInDocument() bool {
+	if kindOf(x.t) != kindJSON {
+		return false
+	}
+	_, isText := x.number().(string)
+	return !isText
 }
 
 // span is anySpan, with a warning and the nearest TIME if the value is not quite one.
@@ -289,7 +303,7 @@ func parseSpan(text string) (span time.Duration, ok, trailing bool) {
 	m := delimitedSpan.FindStringSubmatch(text)
 	if m != nil {
 		hours, minutes, seconds = 24*atoi(m[2])+atoi(m[3]+m[5]), atoi(m[4]+m[6]), atoi(m[7])
-	} else if m = compactSpan.FindStringSubmatch(text); m[2]+m[3] == "" || len(m[2]) > len("4294967295") {
+	} else if m = compactSpan.FindStringSubmatch(text); m[2]+m[3] == "" || len(m[2]) > len("4294967295") || exponent.MatchString(text[len(m[0]):]) {
 		return 0, false, false
 	} else {
 		n := atoi(m[2])

@@ -97,6 +97,8 @@ func (p Padding) Altered(env *Env, v any, from, to sql.Type) (_ any, _ sql.Type,
 		from = types.Uint64
 	case target == kindJSON && source != kindBit && source.isNumber(): // its text is read as a document
 		v, from = p.spelled(v, from)
+	case source == kindFloat && (target == kindYear || target == kindBit): // it is rounded, and not cut
+		v, from = math.RoundToEven(value{v, from}.float(nil)), types.Float64
 	case source == kindBit && types.IsText(to) && !types.IsTextBlob(to):
 		from = types.Uint64
 	case source != kindBit && source.isNumber() && target.isString():

@@ -416,3 +416,11 @@ func isPlaceholder(e Expr) bool {
 	p, ok := e.(*Param)
 	return ok && p.Placeholder != nil
 }
+
+// ForPlaceholder returns the type in which EXECUTE passes a variable. Text takes the collation that the statement was prepared in.
+func (b *Builder) ForPlaceholder(t sql.Type) sql.Type {
+	if own := collationOf(t); kindOf(t) == kindText && own != b.connection() && own.CharacterSet() == b.connection().CharacterSet() {
+		return stringType(b.connection(), widthOf(&Literal{T: t}))
+	}
+	return t
+}

@@ -122,7 +122,7 @@ func (s *searcher) begin(a *Arguments, position int) (before, rest string, ok bo
 		a.Fail(errRegexp.New("A regular expression cannot search bytes that are not UTF-8"))
 	case s.compiled.Steps*int64(len(text)) > maxRegexpSteps:
 		a.Fail(errRegexpTimeout.New("Timeout exceeded in regular expression match"))
-	case position < 1 || position > max(length, 1):
+	case position < 1 || position > length+1 || position > max(length, 1) && a.call.name() == "regexp_instr":
 		a.Fail(errRegexpIndex.New("Index out of bounds in regular expression search"))
 	case s.compiled.LooksBack && position > 1:
 		a.Fail(sqlerr.Unsupported.New(`Not supported in a regular expression: ^ or \b after a position`))
@@ -210,7 +210,7 @@ func (s *searcher) substring(a *Arguments) any {
 
 func (s *searcher) replace(a *Arguments) any {
 	before, text, ok := s.begin(a, a.count(3, 1))
-	if !ok || text == "" || !a.reserve(4*a.size(2)) {
+	if !ok || len(before)+len(text) == 0 || !a.reserve(4*a.size(2)) {
 		return before
 	}
 	groups := 0

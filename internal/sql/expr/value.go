@@ -132,9 +132,13 @@ func (x value) number() any {
 		d.Negative = text[0] == '-'
 		return d
 	case types.JSONDocument:
-		switch v.Val.(type) {
+		switch member := v.Val.(type) {
 		case nil, []any, map[string]any:
 			return "a document" // which begins with no number
+		case document.Typed:
+			if _, printsAsText := member.Value.(string); printsAsText {
+				return "a " + member.Type.String()
+			}
 		}
 		return value{document.Scalar(v.Val), types.Null}.number()
 	case types.GeometryValue:
@@ -238,6 +242,14 @@ func (x value) whole(env *Env) (_ integer, fits bool) {
 func (x value) bits(env *Env) uint64 {
 	n, _ := x.whole(env)
 	k := kindOf(x.t)
+	if doc, ok := x.v.(types.JSONDocument); ok && isDouble(doc.Val) {
+		k = kindFloat
+	}
 	n, _ = n.clamp(64, !n.negative && k != kindDecimal && k != kindFloat)
 	return n.bits()
+}
+
+func isDouble(v any) bool {
+	_, ok := v.(float64)
+	return ok
 }

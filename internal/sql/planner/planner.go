@@ -192,7 +192,7 @@ func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []any, types [
 			values[i], types[i] = "0", pl.Vars.TextType // a string can stand for anything
 		case in.Using != nil:
 			types[i], values[i], err = ctx.GetUserVariable(ctx, in.Using[i])
-			types[i] = typeOrNull(types[i])
+			types[i] = build.ForPlaceholder(typeOrNull(types[i]))
 		default:
 			values[i], types[i], err = build.Argument(in.Args[i])
 		}

@@ -116,6 +116,7 @@ func (h *routineHost) answerCall(ctx *sql.Context, out *output.Buffer, result pr
 	count.Store(max(count.Load(), 0)) // it is the last statement's, but a CALL always ends with an OK
 	if result.Schema == nil {
 		out.Begin(nil, nil)
+		result.OK.InsertID = 0 // as in MySQL
 		out.AddOK(result.OK)
 		return nil
 	}

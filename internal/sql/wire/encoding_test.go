@@ -118,8 +118,12 @@ func TestValuesAreAssignedAlikeByInsertAndAlter(t *testing.T) {
 			"alter table f modify altered "+test.to+", add added "+test.to+" default (coalesce("+test.value+"))",
 			"alter table f add constant "+test.to+" default "+test.value)
 		for _, column := range []string{"inserted", "altered", "added", "constant"} {
-			if got := c.run("select " + column + " + 0 from f"); got != test.want {
-				t.Errorf("%s %s as %s: got %s, want %s", column, test.value, test.to, got, test.want)
+			want := test.want
+			if column == "altered" && test.from == "double" { // which MySQL rounds only here
+				want = map[string]string{"year": "(1970)", "bit(8)": "(2)"}[test.to]
+			}
+			if got := c.run("select " + column + " + 0 from f"); got != want {
+				t.Errorf("%s %s as %s: got %s, want %s", column, test.value, test.to, got, want)
 			}
 		}
 		c.must("drop table f")

@@ -20,3 +20,17 @@ func TestTheReplyToAnInsertCarriesLastInsertID(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnInsertReportsAnID(t *testing.T) {
+	c := newRig(t, wire.Config{}).dial("root@/d").must("create table a (id int primary key auto_increment, n int)",
+		"create procedure p() insert into a (n) values (1)")
+	for _, query := range []string{"call p()", "insert into a select 1, 1 on duplicate key update n = 2"} {
+		result, err := c.ExecContext(t.Context(), query)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := result.LastInsertId(); got != 0 {
+			t.Errorf("%s: the reply has the number %d", query, got)
+		}
+	}
+}

@@ -61,7 +61,7 @@ func (r *run) report() {
 	default:
 		ok.Info = newInfo(recordsInfo, r.records, r.deleted+touched, r.warned)
 	}
-	if r.inserted+r.changed == 0 {
+	if r.inserted == 0 && (r.changed == 0 || r.Input != nil) {
 		ok.InsertID = 0
 	}
 	if r.generated && !r.KeepsInsertID {
