@@ -49,7 +49,6 @@ var excuses = []excuse{
 	// Nothing defines what is made of a value that is no date or no time. Each server gives NULL for some, and a guess for others.
 	{`\$d`, `^(0\.049|1e-20|0\.25e0|200) `, weGiveNull},
 	{`^(day|dayofmonth|month|quarter|year|extract)\(|^date_format`, `^(0|\(1 = 0\)) `, weGiveNull},
-	{`\$t|^(subtime|extract)`, `^'-1e1'`, mySQLIsNull},
 	{`>= c37`, `^'256\.1\.1\.1'`, ``},
 	{`^soundex`, `^unhex`, ``},
 	// Nor does anything define how a date, a TIME or a literal of bits rounds, or how a TIME or a date compares with something else.
@@ -74,7 +73,9 @@ var excuses = []excuse{
 	{`^(quote|date_format)\(`, bytes, `^BINARY but TEXT`},
 }
 
-// placeholderExcuses are for the calls whose awkward value is sent for a placeholder.
+// placeholderExcuses are for the calls whose awkward value is sent for a placeholder. Each excuses
+// only the answer that Varve gives for that value as a literal, which is itself compared with MySQL's,
+// or else the one that testdata/placeholder-answers.txt has for that very call.
 var placeholderExcuses = []excuse{
 	// MySQL's own bugs, none of which it has with the same value as a literal. A TIME that is read as a number loses its sign, and read as a date it has none,
 	{``, `^cast\('-100:02:03`, ``},

@@ -53,11 +53,11 @@ func TestRegularExpressionsHaveICUsMeaning(t *testing.T) {
 	}
 	for _, c := range [][3]string{
 		{"किताब สวัสดี!", "[^[:alnum:]]"}, {"k=1\r\nj=2", "^k=.*$", "m"}, {"k=1\r\nj=2", "$", "m"}, {"oak\n", "^", "m"}, {"oak\n", "^$", "m"}, {"straße", "STRASSE"}, {"STRASSE", "straße"},
-		{"a\nb", `a\vb`}, {"A", `\0101`}, {"ab \n", `\s+$`}, {"é", "[[:^alpha:]]"}, {"a\nb\nc", "(?s:a.)b.c"}, {"a\r", "a$"}, {"a\n", `a$\n`}, {"f", "[:xdigit:]"}, {"un café noir", `\bcafé\b`},
+		{"aab", "(a*)+"}, {"a\nb", `a\vb`}, {"A", `\0101`}, {"ab \n", `\s+$`}, {"é", "[[:^alpha:]]"}, {"a\nb\nc", "(?s:a.)b.c"}, {"a\r", "a$"}, {"a\n", `a$\n`}, {"f", "[:xdigit:]"}, {"un café noir", `\bcafé\b`},
 	} {
 		compare(c[0], c[1], c[2], false)
 	}
-	for _, pattern := range []string{"(a*)+", "(?x)a b", "a(?=b)", "(?<!b)a", `(a)\1`, "a++", `\R`, `\p{Alpha}`, "[a-c--b]", "[[:greek:]]"} {
+	for _, pattern := range []string{"(?x)a b", "a(?=b)", "(?<!b)a", `(a)\1`, "a++", `\R`, `\p{Alpha}`, "[a-c--b]", "[[:greek:]]"} {
 		compare("aab a b\r\n", pattern, "", true)
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {

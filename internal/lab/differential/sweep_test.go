@@ -50,7 +50,7 @@ func TestSweep(t *testing.T) {
 			if n%*stride != 0 || !wanted.MatchString(pattern) {
 				continue
 			}
-			driven.sweep(t, pattern, call)
+			driven.sweep(t, ours, pattern, call)
 			got, want := compareCall(t, ours, theirs, call)
 			if got == want {
 				continue
@@ -84,7 +84,7 @@ func compareCall(t *testing.T, ours, theirs *client, call sweptCall) (_, _ strin
 }
 
 // sweep has each driver send the call's awkward value, if that is a constant.
-func (p preparers) sweep(t *testing.T, pattern string, call sweptCall) {
+func (p preparers) sweep(t *testing.T, ours *client, pattern string, call sweptCall) {
 	if _, ok := sendableOf(call.value.constant); !ok || call.value.column != "" {
 		return
 	}
@@ -93,10 +93,30 @@ func (p preparers) sweep(t *testing.T, pattern string, call sweptCall) {
 		if agree(got.text, want.text) || got.text == "refused" && !*refusals {
 			continue
 		}
-		if got.text == "crashed" || excuseFor(slices.Concat(excuses, placeholderExcuses), pattern, call.value, got.text, want.text) < 0 {
-			t.Errorf("%s\t%d\t%s\tby %s\t%.150s\t%.150s", pattern, call.varied, call.value.constant, d.name, got.text, want.text)
+		line := fmt.Sprintf("%s\t%d\t%s\t%s", pattern, call.varied, call.value.constant, got.text)
+		excused := excuseFor(excuses, pattern, call.value, got.text, want.text) >= 0 ||
+			excuseFor(placeholderExcuses, pattern, call.value, got.text, want.text) >= 0 &&
+				(answersAsForLiteral(t, ours, call, got.text) || strings.Contains(readTestdata(t, "placeholder-answers.txt"), "\n"+line+"\n"))
+		if got.text == "crashed" || !excused {
+			t.Errorf("%s\tby %s\t%.150s", line, d.name, want.text)
 		}
 	}
+}
+
+// answersAsForLiteral tries the value as it is written, as the string that some drivers send, and a TIME as a time of today.
+func answersAsForLiteral(t *testing.T, ours *client, call sweptCall, got string) bool {
+	v, _ := sendableOf(call.value.constant)
+	literals := []string{v.literal}
+	if text, ok := v.text.(string); ok {
+		literals = append(literals, "'"+text+"'")
+	}
+	if strings.Contains(v.literal, "as time") {
+		literals = append(literals, "cast("+v.literal+" as datetime(6))")
+	}
+	return slices.ContainsFunc(literals, func(literal string) bool {
+		text := strings.Replace(call.text, constant(v.literal), literal, 1)
+		return agree(got, ours.run(t.Context(), query(false, "select %s from a", text)).text)
+	})
 }
 
 var typeClass = regexp.MustCompile(`INT|DECIMAL|DOUBLE|FLOAT|DATETIME|DATE|TIME|YEAR|BIT|BINARY|BLOB`)

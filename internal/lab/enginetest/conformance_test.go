@@ -3,6 +3,7 @@ package enginetest
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"unicode/utf8"
 )
 
 const (
@@ -56,7 +58,7 @@ func TestConformance(t *testing.T) {
 					if i := slices.IndexFunc(known, func(k *knownFailure) bool { return k.matches(name, failure) }); i >= 0 {
 						known[i].seen++
 					} else {
-						t.Errorf("new failure: %s %s", name, failure)
+						t.Errorf("new failure: %s %s", name, listedName(failure))
 					}
 				}
 			})
@@ -79,7 +81,7 @@ func TestConformance(t *testing.T) {
 	}
 	for _, k := range known {
 		if k.seen == 0 {
-			t.Errorf("%s: this no longer fails: %s %s", knownFile, k.suite, k.prefix)
+			t.Errorf("%s: this no longer fails: %s %s", knownFile, k.suite, k.name)
 		}
 	}
 }
@@ -115,13 +117,21 @@ func runSuite(t *testing.T, name string) (passed int, failures []string) {
 }
 
 type knownFailure struct {
-	suite, prefix string
-	notMySQL      bool // it is listed under that heading
-	seen          int
+	suite, name string
+	notMySQL    bool // it is listed under that heading
+	seen        int
 }
 
 func (k *knownFailure) matches(suite, test string) bool {
-	return k.suite == suite && strings.HasPrefix(test, k.prefix)
+	return k.suite == suite && k.name == listedName(test)
+}
+
+// listedName shortens a name, which may hold a whole statement, but still tells it from all others.
+func listedName(test string) string {
+	if utf8.RuneCountInString(test) <= 120 {
+		return test
+	}
+	return fmt.Sprintf("%.110s~%.4x", test, sha256.Sum256([]byte(test)))
 }
 
 func readKnownFailures(t *testing.T) (known []*knownFailure) {
@@ -134,8 +144,8 @@ func readKnownFailures(t *testing.T) (known []*knownFailure) {
 	for lines := bufio.NewScanner(f); lines.Scan(); {
 		if strings.HasPrefix(lines.Text(), "[") {
 			heading = lines.Text()
-		} else if suite, prefix, ok := strings.Cut(lines.Text(), " "); ok && suite != "#" {
-			known = append(known, &knownFailure{suite: suite, prefix: prefix, notMySQL: heading == notMySQL})
+		} else if suite, name, ok := strings.Cut(lines.Text(), " "); ok && suite != "#" {
+			known = append(known, &knownFailure{suite: suite, name: name, notMySQL: heading == notMySQL})
 		}
 	}
 	return known
