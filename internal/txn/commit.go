@@ -164,6 +164,9 @@ func (t *Txn) appendWithPermit(ctx context.Context, prepared *db.Prepared, chang
 	if permit != nil {
 		defer permit.Close()
 	}
+	if t.opts.Guards != nil {
+		changes.guards = t.opts.Guards()
+	}
 	return t.validateAndAppend(prepared, changes, permit)
 }
 

@@ -73,8 +73,20 @@ func (t *Txn) ForgetOwnReads() {
 	t.lag.watched, t.lag.own = false, shownReads{reads: t.lag.own.reads[:0]}
 }
 
-// ReadTooEarly follows ExpectCurrent in the middle of a statement. It is MissedCommit for what that has read already.
-func (t *Txn) ReadTooEarly() bool { return t.missed(t.lag.own) }
+// Guards is a one-word Bloom filter of the names of some locks, which are kept outside this package.
+type Guards summary
+
+// AnyGuard stands for locks whose names are not known.
+const AnyGuard = Guards(anyKey)
+
+// GuardOf returns the Guards of one name.
+func GuardOf(name string) Guards { return Guards(summaryOf([]byte(name))) }
+
+// ReadTooEarly follows ExpectCurrent, when a lock is granted in the middle of a statement. It is MissedCommit for what that has read
+// already. Only commits under the same lock count, or a statement on a busy table would never get through.
+func (t *Txn) ReadTooEarly(granted Guards) bool {
+	return t.missed(t.lag.own, func(f *footprint) bool { return f.guards&granted != 0 })
+}
 
 // keepRead notes a read of a read-only transaction, which has no read set.
 func (t *Txn) keepRead(key []byte, span func() kv.Span) {
@@ -127,16 +139,16 @@ func (t *Txn) advanceReadOnly() {
 func (t *Txn) MissedCommit() bool {
 	read := t.lag.reads
 	t.lag.reads = shownReads{}
-	return t.missed(read)
+	return t.missed(read, func(*footprint) bool { return true })
 }
 
-func (t *Txn) missed(read shownReads) bool {
+func (t *Txn) missed(read shownReads, counts func(*footprint) bool) bool {
 	if !t.lags() || !read.all && len(read.reads) == 0 {
 		return false
 	}
 	recent := t.m.recent.load()
-	return read.all || recent.lastOf(t.snap.Seq(), min(t.lag.due, recent.last), func(f *footprint) bool {
-		return slices.ContainsFunc(read.reads, f.changes)
+	return recent.lastOf(t.snap.Seq(), min(t.lag.due, recent.last), func(f *footprint) bool {
+		return counts(f) && (read.all || slices.ContainsFunc(read.reads, f.changes))
 	}) != 0
 }
 

@@ -12,7 +12,7 @@ import (
 // if the keys are the same there.
 
 // ErrLockedRowChanged is an ErrConflict which means that a read-only transaction has locked a key that is newer than its snapshot.
-var ErrLockedRowChanged = fmt.Errorf("%w: a row to be locked has changed since this READ ONLY transaction's snapshot", ErrConflict)
+var ErrLockedRowChanged = fmt.Errorf("%w: a row to be locked, or the schema, has changed since this READ ONLY transaction's snapshot", ErrConflict)
 
 // AllowWrites makes a read-only transaction an ordinary one.
 func (t *Txn) AllowWrites(ctx context.Context) error { return t.promote(ctx, false, false) }
@@ -52,8 +52,11 @@ func (t *Txn) promote(ctx context.Context, onlyShares, keepSnapshot bool) error 
 
 // checkShared follows the grant of a lock to a transaction that only shares, and whose snapshot cannot move.
 func (t *Txn) checkShared(span kv.Span) error {
-	if t.m.recent.lastChange(shownRead{span: span, anyWrite: true}, t.snap.Seq(), t.m.recent.load().last) == 0 {
-		return nil
+	changed := func(span kv.Span) bool {
+		return t.m.recent.lastChange(shownRead{span: span, anyWrite: true}, t.snap.Seq(), t.m.recent.load().last) != 0
 	}
-	return ErrLockedRowChanged
+	if schema := t.m.schema.Load(); changed(span) || schema != nil && changed(schema.span) { // by which the keys were found
+		return ErrLockedRowChanged
+	}
+	return nil
 }

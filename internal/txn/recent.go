@@ -24,6 +24,7 @@ type footprint struct {
 	seq     base.Seq
 	at      time.Time // when it was appended
 	summary summary
+	guards  Guards
 	keys    [][]byte // in order
 	clears  []kv.Span
 	kept    []Parts // of each key's value; nil if none has kept any
@@ -49,7 +50,7 @@ func summaryOfSpan(span kv.Span) summary {
 
 // footprintOf copies the keys, so that recentCommits keeps no values alive.
 func footprintOf(batch kv.Batch, kept []Parts) footprint {
-	const footprintOverheadBytes, keyOverheadBytes, linkBytes = 120, 24, 32
+	const footprintOverheadBytes, keyOverheadBytes, linkBytes = 128, 24, 32
 
 	keyBytes := 0
 	for _, w := range batch.Writes {

@@ -165,6 +165,8 @@ type Options struct {
 	Afford func(ctx context.Context, bytes int64) error
 	// Permit, if it is not nil, is asked just before each try to append the commit. It returns nil if there is no need of one.
 	Permit func(context.Context) (Permit, error)
+	// Guards, if it is not nil, returns the locks under which the commit is made.
+	Guards func() Guards
 }
 
 // A Permit is leave to commit that lapses, such as a lease on something that another node keeps.

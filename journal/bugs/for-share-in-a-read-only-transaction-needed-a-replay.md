@@ -6,4 +6,4 @@
 - **Fix.** The transaction is promoted in place, from the reads that it keeps anyway. One that only shares can stay on its snapshot, and gets 1213 only if the locked row is newer than that.
 - **Test.** `TestAQueryThatWaitsForALockReadsWhatItsLastHolderWrote`, and `lastholder.txt`.
 - **Cost.** A transaction that began `WITH CONSISTENT SNAPSHOT` stays at the level `durable` for hot rows.
-- **Wrong guesses.** The first version took a record that had overflowed for an empty one, unless a commit had come since the snapshot. An independent tester lost an update by that within minutes. Such a record now stands for every key.
+- **Wrong guesses.** The first version took a record that had overflowed for an empty one, unless a commit had come since the snapshot. An independent tester lost an update by that within minutes. Such a record now stands for every key. That tester also found that a promoted transaction obeyed `varve_durable_reads = 0`, and could lock a table that had lost its name.

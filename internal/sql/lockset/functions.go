@@ -87,10 +87,11 @@ func (f lockFunction) call(a *expr.Arguments) any {
 		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", args.spelling))
 	}
 	args.spelling = strings.Clone(args.spelling) // it may have been cut from a long string
-	if f.name != "get_lock" {
+	name := l.nameIn(database, lockclaim.Fold(args.spelling))
+	if f.name != "get_lock" || l.named.Times(name) == 0 {
 		l.releaseSpare()
 	}
-	v, err := f.eval(l, ctx, l.nameIn(database, lockclaim.Fold(args.spelling)), args)
+	v, err := f.eval(l, ctx, name, args)
 	if err != nil {
 		return a.Fail(err)
 	}
@@ -191,7 +192,7 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, args arguments) (an
 	}
 	l.noteGrant(name, home)
 	if l.named.Times(name) == 1 {
-		if err := l.cfg.Host.SeeLastHolder(); err != nil {
+		if err := l.cfg.Host.SeeLastHolder(txn.GuardOf(name.Lock)); err != nil {
 			l.spare = append(l.spare, name)
 			return nil, err
 		}

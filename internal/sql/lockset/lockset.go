@@ -65,7 +65,7 @@ type Host interface {
 	// Unless UndoGrants can undo what it does, the statement cannot run again.
 	Prepare(undoable bool) (undo func(), _ error)
 	// SeeLastHolder follows a grant. The whole statement, and the rest of the transaction, reads what the last holder wrote, or fails.
-	SeeLastHolder() error
+	SeeLastHolder(txn.Guards) error
 	// RetryPoint returns the latest point from which the statement might run again.
 	RetryPoint() Mark
 	// Main returns the transaction on the database whose rows are in use, and that database, or nils.

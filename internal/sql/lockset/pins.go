@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/lockclaim"
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -140,6 +141,22 @@ func (l *Set) Pin(ctx context.Context) (txn.Permit, error) {
 		return nil, err
 	}
 	return permit, nil
+}
+
+// Guards returns the session's named locks, for a commit to note.
+func (l *Set) Guards() (guards txn.Guards) {
+	if !l.holdsNamed() {
+		return 0
+	} else if l.Borrowed {
+		return txn.AnyGuard
+	}
+	for _, name := range l.named.Names() {
+		guards |= txn.GuardOf(name.Lock)
+	}
+	for _, lock := range l.global {
+		guards |= txn.GuardOf(lockclaim.Fold(lock))
+	}
+	return guards
 }
 
 func (l *Set) globalPinRequest() pinRequest {

@@ -8,7 +8,7 @@ import (
 
 // Work that runs again after a conflict must find the named locks as they were. But to release those that it has taken would
 // send it to the back of their queues, and to the same conflict. So they become spare: they hold others off until the
-// request ends, or calls a function that could tell.
+// request ends, calls a function that could tell, or asks for another lock, which might be out of order.
 
 // Mark is a point among a session's grants.
 type Mark uint64

@@ -16,6 +16,8 @@ import (
 // provisional returns the reads whose replies the settings let show commits that are not durable.
 func (tx *txnManager) provisional() hotrows.Reads {
 	switch main := tx.main; {
+	case tx.onlyReads():
+		return hotrows.NoReads
 	case tx.vars.DurableReads == variable.DurableReadsOff:
 		return hotrows.AllReads
 	case main == nil || main.policy == hotrows.Policy{}:

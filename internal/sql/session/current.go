@@ -62,10 +62,10 @@ func (tx *txnManager) seeLastHolder() error {
 }
 
 // readTooEarly follows seeLastHolder. It returns a conflict if the running statement, with its functions and triggers, has
-// already read something that is out of date. A statement does not choose the order of its parts, so the lock covers them all.
-func (tx *txnManager) readTooEarly() error {
+// already read something that an earlier holder has changed. A statement does not choose the order of its parts, so the lock covers them all.
+func (tx *txnManager) readTooEarly(granted txn.Guards) error {
 	for t := range tx.all {
-		if t.ReadTooEarly() || tx.run.listed[t.database] && !t.CatchUp() {
+		if t.ReadTooEarly(granted) || tx.run.listed[t.database] && !t.CatchUp() {
 			return tx.run.fail(errMissedCommit)
 		}
 	}

@@ -121,7 +121,7 @@ func (r *lastHolderRig) tryTransactions(lock lockKind, statement string, writes,
 				open = open || slices.Contains(before, "set autocommit = 0")
 				mayConflict := open && (earlier == readsTheRow || earlier == takesAnotherLock && strings.HasPrefix(lock.name, "named"))
 				want := "11"
-				if lock.name == "table" && slices.Contains(before, takesSnapshot) && keepsSnapshot {
+				if lock.name == "table" && slices.Contains(before, takesSnapshot) && keepsSnapshot && level == "REPEATABLE-READ" {
 					want = "10"
 				}
 				if got := r.behindHolder(lock, statement); got != want && (got != "error 1213" || !mayConflict) {

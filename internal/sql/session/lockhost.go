@@ -52,8 +52,8 @@ func (l *lockHost) Prepare(undoable bool) (undo func(), _ error) {
 	return func() { l.run.Effects = before }, l.tx.awaitPending() // the lock's next holder must see what a procedure did under it
 }
 
-func (l *lockHost) SeeLastHolder() error {
-	return cmp.Or(l.tx.seeLastHolder(), l.tx.readTooEarly())
+func (l *lockHost) SeeLastHolder(granted txn.Guards) error {
+	return cmp.Or(l.tx.seeLastHolder(), l.tx.readTooEarly(granted))
 }
 
 func (l *lockHost) RetryPoint() (latest lockset.Mark) {

@@ -154,3 +154,14 @@ func TestAHandoverDoesNotCutAGracePeriodShort(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadOnlyTransactionThatSharesRowsStillWaitsForWhatItShows(t *testing.T) {
+	withSlowLog(t, func(l *slowLog) {
+		s := l.connect("use d", "set varve_durable_reads = 0", "start transaction read only", "select n from t where id = 1 for share")
+		defer func(reply <-chan string) { <-reply }(l.start(l.connect("use d"), "update t set n = 7 where id = 2"))
+		began := time.Now()
+		if got := replyTo(s, "select n from t where id = 2"); got != "[[7]]" || time.Since(began) == 0 {
+			l.Errorf("got %s after %v", got, time.Since(began))
+		}
+	})
+}

@@ -211,6 +211,10 @@ func (l *lockHost) waiter(d *storage.Database) tablelock.Waiter {
 	return tablelock.Waiter{
 		Session: l.process.Label, Timeout: l.vars.SchemaLockTimeout, Database: d.Manager().DB(), Visible: d.Manager().Source().Visible,
 		WaitsForItself: func() bool {
+			// Nobody waits for a transaction that holds nothing, and the searches of a crowd of those would stall every row lock.
+			if main := l.tx.main; main != nil && main.uses.Len() == 0 && !l.HoldsUpOthers() {
+				return false
+			}
 			return l.engine.locks.Table.WaitsFor(l.process.Label, l.process.Label, d.Manager(), &d.TableLocks)
 		},
 	}
@@ -238,7 +242,7 @@ func lockError(err error, table string) error {
 
 // UseTable implements storage.Session.
 func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Claim) error {
-	if c.Mode == tablelock.Write && (s.vars.Temporary != nil || s.run.statement.Kind == parse.Define) {
+	if st := s.run.statement; c.Mode == tablelock.Write && (s.vars.Temporary != nil || st.Kind == parse.Define) && st.Is(parse.Writes|parse.Calls|parse.Locks) { // and not only a view's FOR UPDATE
 		_, action := s.tx.mode.On(txnmode.Write)
 		if err := cmp.Or(s.tx.admit(action), s.tx.refuseWrite(d)); err != nil {
 			return err

@@ -46,6 +46,8 @@ type txnManager struct {
 	assign func(variable.Name, variable.Value) error
 	// permit is lockset.Set.Pin, or nil outside a cluster.
 	permit func(context.Context) (txn.Permit, error)
+	// guards is lockset.Set.Guards.
+	guards func() txn.Guards
 
 	meter   *statementMeter
 	hotRows *hotRowPolicy
@@ -112,7 +114,7 @@ func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 func (tx *txnManager) advise(t *dbTxn) {
 	run := tx.run
 	writes := run.forWrite || run.statement.Is(parse.Writes)
-	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.Unrepeatable) || tx.log.lost, Holding: tx.handover.hold.Urgency()})
+	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.UsedLocks|rerun.Unrepeatable) || tx.log.lost, Holding: tx.handover.hold.Urgency()})
 }
 
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
@@ -146,6 +148,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		LockWaits:    &tx.meter.lockWaits,
 		Label:        tx.process.Label,
 		Permit:       tx.permit,
+		Guards:       tx.guards,
 		Afford:       tx.onGrowth,
 
 		ImplicitLockBytes: tx.engine.workMemory.Bytes() / implicitLocksInWorkBytes,
