@@ -6,3 +6,4 @@
 - **Fix.** `WithOwnPlaces` does as MySQL wherever no temporary table holds the value. An alias stands for its expression if the value would hide the number. Bytes that were sent stay bytes for the functions that count, and are text to all else.
 - **Test.** `sql/wire/testdata/as-in-mysql.txt`.
 - **Cost.** None.
+- **Wrong guess.** That only `DISTINCT` and windows use a temporary table. A tester found `GROUP_CONCAT`, `GROUP BY` and a sort of two tables spelled wrongly by the first fix.

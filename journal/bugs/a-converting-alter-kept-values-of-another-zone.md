@@ -6,3 +6,4 @@
 - **Fix.** A rewrite that converts a column computes them again. Any other, and so an upgrade, keeps them. `MAX` compares readings unless an index answers it.
 - **Test.** `sql/wire/testdata/as-in-mysql.txt`, and `TestARewriteKeepsValuesThatDependOnTheWritersZone`.
 - **Cost.** As in MySQL, such a statement must be run in the writers' zone.
+- **Wrong guess.** That MySQL copies the table whenever Varve converts. A tester showed that a new collation does not. A mere widening, which MySQL copies, still keeps the values.

@@ -6,4 +6,4 @@
 - **Fix.** The same steps as MySQL's. A table's own expressions get no new error.
 - **Test.** `sql/wire/testdata/as-in-mysql.txt`.
 - **Cost.** A difference of years that goes below zero now fails, in stored views too, as in MySQL 8.4 but not in MariaDB. Write `EXTRACT(YEAR FROM d)`.
-- **Wrong guess.** That MySQL always clamps such a `DOUBLE`. It does so only for a literal or a column.
+- **Wrong guess.** That MySQL always clamps such a `DOUBLE`. It does so only for a literal or a column, and a tester showed that it then warns, which fails a strict write.

@@ -170,7 +170,7 @@ func (b *binder) aggregate(s *scope, name string, args sqlparser.SelectExprs, di
 		fail(errMisplacedGroup.New("Invalid use of group function"))
 	}
 	c := b.newColumn(name+"(...)", call.T, call.Null)
-	call.Describe(c)
+	call.Describe(c, len(q.ast.GroupBy) > 0)
 	if i := slices.IndexFunc(q.aggregates, func(other plan.AggregateCall) bool { return sameAggregate(call, other) }); i >= 0 {
 		c.ID = q.aggregates[i].ID
 	} else {

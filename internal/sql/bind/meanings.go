@@ -83,9 +83,10 @@ func (m *Meanings) noteName(q *block, s *scope, name *sqlparser.ColName, e expr.
 	}
 }
 
-// noteAlias takes an item that may be nil. One that has an effect cannot be written out again.
-func (m *Meanings) noteAlias(name *sqlparser.ColName, it *item) {
-	if m != nil && it != nil && it.ast != nil && !expr.Volatile(it.value) {
+// noteAlias takes an item that may be nil. One that has an effect cannot be written out again. Nor, for MySQL to read the text,
+// can a constant, which it may take for a position, or an item of groups or distinct rows, with which it would not match the copy.
+func (m *Meanings) noteAlias(q *block, name *sqlparser.ColName, it *item) {
+	if m != nil && it != nil && it.ast != nil && !expr.Volatile(it.value) && !expr.IsGiven(it.value) && len(q.ast.GroupBy) == 0 && !q.ast.QueryOpts.Distinct {
 		m.Aliases[name] = it.ast
 	}
 }
@@ -131,7 +132,9 @@ func (m *Meanings) noteBlock(q *block) {
 	for _, key := range q.ast.GroupBy {
 		if name, ok := unwrap(key).(*sqlparser.ColName); ok && name.Qualifier.IsEmpty() && m.Columns[name].Alias == "" {
 			if i := slices.IndexFunc(q.items, func(it *item) bool { return it.answersTo(name, true) }); i >= 0 {
-				m.Keys[name] = i + 1
+				if of := q.items[i].Of; of == nil || !expr.Contains(of, isSubquery) { // for whose position a view of MySQL's gives 1055
+					m.Keys[name] = i + 1
+				}
 			} else if it := q.onlySelected(name); it != nil {
 				m.Keys[name] = slices.Index(q.items, it) + 1
 			}

@@ -187,7 +187,7 @@ func (b *binder) resolveIn(s *scope, name *sqlparser.ColName, fromSubquery bool)
 	switch q.clause {
 	case inGroupBy, inHaving, inOrderBy, inWindow:
 		if !fromSubquery {
-			s.meanings.noteAlias(name, q.itemNamed(name))
+			s.meanings.noteAlias(q, name, q.itemNamed(name))
 		}
 		return b.useItem(q, q.itemNamed(name))
 	case inFieldList:

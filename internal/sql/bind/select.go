@@ -90,7 +90,7 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 		window.Input, node = node, window
 	}
 	if ast == b.toClient {
-		q.showOwnPlaces()
+		q.showOwnPlaces(order)
 	}
 	beforeSort, afterLimit := q.splitAroundSort(order)
 	rel := relation{node: project(node, beforeSort), from: s}
@@ -111,9 +111,19 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 }
 
 // showOwnPlaces is for the block whose rows go to the client.
-func (q *block) showOwnPlaces() {
+// It leaves out the items that MySQL would most likely put in a temporary table.
+func (q *block) showOwnPlaces(order []plan.SortKey) {
+	sortedTables := slices.DeleteFunc(slices.Clone(q.scope.visible.sources), func(from *source) bool {
+		return !slices.ContainsFunc(order, func(key plan.SortKey) bool {
+			reads := plan.Reads(key.Value)
+			return slices.ContainsFunc(from.columns, func(c *column) bool { return reads.Has(c.ID) })
+		})
+	})
+	if len(sortedTables) > 1 || len(q.windows) > 0 || q.ast.QueryOpts.Distinct {
+		return
+	}
 	for _, it := range q.items {
-		if shown := expr.WithOwnPlaces(it.value); shown != it.value && !it.early && !it.Materialized && len(q.windows) == 0 && !q.ast.QueryOpts.Distinct {
+		if shown := expr.WithOwnPlaces(it.value); shown != it.value && !it.early && (len(q.keys) == 0 || plan.Reads(it.value).Meets(q.groupColumns())) {
 			it.value, it.T = shown, shown.Type()
 		}
 	}

@@ -155,7 +155,12 @@ func (b *binder) value(s *scope, t *target, ordinal int, ast sqlparser.Expr) exp
 		t.refuseValueFor(ordinal)
 	}
 	s.block.clause = inFieldList
-	return b.scalar(s, b.contexts.expect(ast, t.Table.Schema().Columns[ordinal].Type, expr.AsSent))
+	to := t.Table.Schema().Columns[ordinal].Type
+	value := b.scalar(s, b.contexts.expect(ast, to, expr.AsSent))
+	if types.IsText(to) {
+		return expr.Unpadded(value)
+	}
+	return value
 }
 
 // set binds one assignment of an UPDATE or an upsert.

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/txn"
@@ -118,9 +119,22 @@ func (b *binder) returningFound(outer *scope, w *plan.Write, t *target, list sql
 
 func (b *binder) chooseRows(s *scope, node plan.Node, where *sqlparser.Where, order sqlparser.OrderBy, limit *sqlparser.Limit) plan.Node {
 	node = b.where(s, node, where)
+	if filter, ok := node.(*plan.Filter); ok && where != nil { // MySQL tests these first, which spares a row that they reject its other bad values
+		slices.SortStableFunc(filter.Conditions, func(x, y expr.Expr) int { return turnOf(x) - turnOf(y) })
+	}
 	s.block.clause = inOrderBy
 	node, _ = b.limit(s, sorted(node, b.sortKeys(s, order)), limit)
 	return node
+}
+
+// turnOf is 0 for the equality of a column and a constant, and 1 for any other condition.
+func turnOf(condition expr.Expr) int {
+	if c, ok := condition.(*expr.Comparison); ok && c.Op == expr.Equal && expr.IsGiven(c.Right) {
+		if _, isColumn := c.Left.(*expr.Column); isColumn {
+			return 0
+		}
+	}
+	return 1
 }
 
 func (b *binder) delete(top *scope, ast *sqlparser.Delete) {

@@ -173,6 +173,8 @@ func (b *binder) frame(s *scope, ast *sqlparser.Frame, order []plan.SortKey) pla
 	return frame
 }
 
+var errRangeDistance error = sqlerr.Code{Number: 3586, State: "HY000"}.New("A RANGE frame's distance must be a constant that is not negative")
+
 func (b *binder) frameBound(s *scope, ast *sqlparser.FrameBound, byRange bool, order []plan.SortKey) plan.FrameBound {
 	bound := plan.FrameBound{Kind: boundKinds[ast.Type]}
 	if bound.Kind != plan.Preceding && bound.Kind != plan.Following {
@@ -195,7 +197,11 @@ func (b *binder) frameBound(s *scope, ast *sqlparser.FrameBound, byRange bool, o
 		distance = interval.Expr
 	}
 	if number, ok := distance.(*sqlparser.SQLVal); !ok || len(number.Val) > 0 && number.Val[0] == '-' {
-		fail(sqlerr.WrongArguments.New("A RANGE frame's distance must be a constant that is not negative"))
+		fail(errRangeDistance)
+	} else if p := b.contexts.paramOf(distance); p != nil {
+		if v, _ := expr.Constant(b.build.Mention(p)); v == nil || expr.Approximate(v, p.T) < 0 {
+			fail(errRangeDistance)
+		}
 	}
 	operator := sqlparser.PlusStr
 	if (bound.Kind == plan.Preceding) != order[0].Descending {

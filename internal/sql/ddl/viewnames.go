@@ -59,10 +59,21 @@ func writeOutAliases(st *parse.Statement, aliases map[*sqlparser.ColName]*sqlpar
 				within[parse.Extent{Start: at.Start - from.Start, End: at.End - from.Start}] = text
 			}
 		}
-		if at := st.Places[name]; edits[at] == "" {
+		if at := st.Places[name]; edits[at] == "" && !leavesParentheses(st, parse.Extent{Start: from.End, End: at.Start}) {
 			edits[at] = "(" + within.Apply(st.Text[from.Start:from.End]) + ")"
 		}
 	}
+}
+
+// leavesParentheses is true on the way to the ORDER BY of (SELECT ...), which in MySQL cannot name that query's tables.
+func leavesParentheses(st *parse.Statement, within parse.Extent) bool {
+	depth := 0
+	return slices.ContainsFunc(st.Tokens, func(t parse.Token) bool {
+		if within.Start <= t.Start && t.Start < within.End {
+			depth += map[string]int{"(": 1, ")": -1}[t.Text]
+		}
+		return depth < 0
+	})
 }
 
 // writeOutJoins keeps USING beside a FULL JOIN, whose merged column belongs to neither table.

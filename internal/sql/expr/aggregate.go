@@ -87,17 +87,17 @@ func (b *Builder) Aggregate(name string, args []Expr) (*Aggregate, error) {
 	}
 	a := &Aggregate{Name: name, Args: slices.Clone(args), Null: true, Separator: ","}
 	for i := 0; name == "group_concat" && i < len(args); i++ {
-		a.Args[i] = b.asText(args[i])
+		a.Args[i] = b.asColumnsText(args[i])
 	}
 	f.settle(b, a)
 	return a, nil
 }
 
 // Describe completes the column that holds the aggregate's result.
-func (a *Aggregate) Describe(c *Column) {
+func (a *Aggregate) Describe(c *Column, hasGroupBy bool) {
 	c.Computed, c.Padding, c.Extreme, c.isAverage = true, a.Padding(), a.Members, a.Name == "avg"
 	if a.Name == "min" || a.Name == "max" {
-		c.Of = a.Args[0]
+		c.Of, c.ofAllRows = a.Args[0], !hasGroupBy
 	}
 }
 

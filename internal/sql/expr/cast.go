@@ -118,7 +118,7 @@ func roundMoment(t time.Time, to sql.Type) time.Time {
 // Convert returns CAST(e AS to), for a type that is not a string.
 func (b *Builder) Convert(e Expr, to sql.Type) Expr {
 	if kindOf(to) == kindJSON {
-		e = ConditionAsBoolean(e)
+		e = Unpadded(ConditionAsBoolean(e))
 	}
 	c := coerce(e, to)
 	c.written = true
@@ -156,8 +156,11 @@ var (
 		return d
 	}}
 	castToUnsigned = &Function{Name: "cast_unsigned", Eval: func(a *Arguments) any {
+		if isDouble(a.at(0).number()) && !a.Env.InTable { // MySQL makes it a signed integer first, and would not let a table keep that
+			return a.bits(0)
+		}
 		n := a.whole(0)
-		n, _ = n.clamp(64, !n.negative && !isDouble(a.at(0).number())) // which MySQL makes a signed integer first
+		n, _ = n.clamp(64, !n.negative)
 		return n.bits()
 	}}
 	castToFloat32 = &Function{Name: "cast_float", Eval: func(a *Arguments) any {

@@ -308,6 +308,14 @@ func WithOwnPlaces(e Expr) Expr {
 	return shown
 }
 
+// Unpadded is WithOwnPlaces for a number that goes into a text column or a document, which keep all the places of a quotient.
+func Unpadded(e Expr) Expr {
+	if hasHiddenPlaces(e.Type()) {
+		return e
+	}
+	return WithOwnPlaces(e)
+}
+
 func (c *choice) showsOwnPlaces() bool {
 	return !c.coalesces && !c.isNumbers && kindOf(c.t) == kindDecimal
 }

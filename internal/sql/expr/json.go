@@ -21,7 +21,7 @@ var (
 	toJSON = Result{"JSON", func(d *draft) sql.Type {
 		for i, letter := range d.letters {
 			if letter == 'x' {
-				d.args[i] = WithOwnPlaces(ConditionAsBoolean(d.args[i]))
+				d.args[i] = Unpadded(ConditionAsBoolean(d.args[i]))
 			}
 		}
 		return types.JSON

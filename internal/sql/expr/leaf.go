@@ -32,6 +32,7 @@ type Column struct {
 	Extreme sql.Type
 
 	isAverage bool // see asNumber
+	ofAllRows bool // it is a MIN or a MAX without GROUP BY, and so without a temporary table
 }
 
 func (c *Column) Eval(env *Env) (any, error) { return row.Parsed(env.Ctx, env.Columns[c.ID]) }

@@ -212,6 +212,9 @@ func (a *Aggregate) Padding() Padding {
 func (p Padding) format(f float64, bitSize int) string {
 	const digitsOfFloat = 6
 	if p.Fixed {
+		if shortest := decimalOfFloat(f); int(-shortest.Exponent) <= p.Places { // zeros follow the digits that tell it from other doubles
+			return rescale(shortest, p.Places, halfAway).Text('f')
+		}
 		return strconv.FormatFloat(f, 'f', p.Places, 64)
 	} else if bitSize == 32 {
 		f, _ = strconv.ParseFloat(strconv.FormatFloat(f, 'e', digitsOfFloat-1, 64), 64)
@@ -237,15 +240,18 @@ const padNumber = "pad_number"
 
 // asText returns what e stands for where a string is wanted.
 func (b *Builder) asText(e Expr) Expr {
-	if v, ok := e.(*UserVariable); ok {
-		return b.variableAsText(v)
-	} else if shown := WithOwnPlaces(e); shown != e {
-		return shown
-	}
-	padding := PaddingOf(e)
-	if padding == (Padding{}) && e.Type().Type() == sqltypes.Float32 && hasAllDigits(e) {
+	if e.Type().Type() == sqltypes.Float32 && PaddingOf(e) == (Padding{}) && hasAllDigits(e) {
 		return coerce(e, types.Float64).printedAs("%s")
 	}
+	return b.asColumnsText(WithOwnPlaces(e))
+}
+
+// asColumnsText is asText for a value that MySQL first puts in a temporary column.
+func (b *Builder) asColumnsText(e Expr) Expr {
+	if v, ok := e.(*UserVariable); ok {
+		return b.variableAsText(v)
+	}
+	padding := PaddingOf(e)
 	if padding == (Padding{}) && e.Type().Type() != sqltypes.Float32 {
 		return e
 	}
@@ -259,8 +265,7 @@ func (b *Builder) asText(e Expr) Expr {
 func hasAllDigits(e Expr) bool {
 	switch e := e.(type) {
 	case *Column:
-		_, isExtreme := e.Of.(*Column)
-		return e.Computed && !e.Materialized && (isExtreme || hasAllDigits(e.Of))
+		return e.ofAllRows || e.Computed && !e.Materialized && hasAllDigits(e.Of)
 	case *choice:
 		return e.coalesces
 	case *call:

@@ -35,7 +35,7 @@ func IsUnchanged(e Expr, column sql.Type) bool {
 		functions = numberKeepers
 	}
 	return !Contains(e, func(e Expr) bool {
-		if kindOf(e.Type()) == kindFloat || scaleOf(e.Type()) == maxScale || slices.ContainsFunc(e.Children(), isBytes) {
+		if kindOf(e.Type()) == kindFloat || scaleOf(e.Type()) == maxScale || slices.ContainsFunc(e.Children(), isBytes) || readsDocumentAsTime(e) {
 			return true
 		}
 		switch e := e.(type) {
@@ -50,6 +50,11 @@ func IsUnchanged(e Expr, column sql.Type) bool {
 		}
 		return readsDocument || !isOperator(e)
 	})
+}
+
+// readsDocumentAsTime finds a conversion that used to take a document's number too.
+func readsDocumentAsTime(e Expr) bool {
+	return kindOf(e.Type()).isTemporal() && slices.ContainsFunc(e.Children(), isOfJSON)
 }
 
 // mayHaveChanged finds a pattern that may be beyond ASCII (see matches), and an escape that was also a wildcard.
@@ -103,7 +108,9 @@ func respelledNumbers(e Expr, column sql.Type) func(value any) bool {
 	Contains(e, func(e Expr) bool {
 		if Contains(e, isOfJSON) {
 			room = min(room, roomIn(e.Type()))
-			parsesInteger = parsesInteger || (kindOf(e.Type()) == kindSigned || kindOf(e.Type()) == kindUnsigned) && !isOfJSON(e.Children()[0])
+			c, isCall := e.(*call)
+			wrapped := isCall && c.f == coercion && kindOf(c.t) == kindSigned // a double from 2^63 up
+			parsesInteger = parsesInteger || wrapped || (kindOf(e.Type()) == kindSigned || kindOf(e.Type()) == kindUnsigned) && !isOfJSON(e.Children()[0])
 		}
 		return false
 	})

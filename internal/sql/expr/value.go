@@ -245,7 +245,10 @@ func (x value) bits(env *Env) uint64 {
 	if doc, ok := x.v.(types.JSONDocument); ok && isDouble(doc.Val) {
 		k = kindFloat
 	}
-	n, _ = n.clamp(64, !n.negative && k != kindDecimal && k != kindFloat)
+	n, fits := n.clamp(64, !n.negative && k != kindDecimal && k != kindFloat)
+	if !fits && k == kindFloat && env != nil && !env.InTable {
+		env.warn(sqlerr.WrongValue.Number, "Truncated incorrect INTEGER value: '%.128s'", x.text())
+	}
 	return n.bits()
 }
 

@@ -16,12 +16,12 @@ func TestARewriteKeepsValuesThatDependOnTheWritersZone(t *testing.T) {
 		"at varchar(30), v datetime as (at), g date as (date(v)) stored",
 	} {
 		for _, alter := range []string{
-			"force", "modify n bigint unsigned", "add x int as (n) stored", "drop primary key, add primary key (id, n)",
+			"force", "modify s char(9) collate utf8mb4_general_ci", "modify n bigint unsigned", "add x int as (n) stored", "drop primary key, add primary key (id, n)",
 			"rename column at to since, force", "comment ''",
 		} {
 			t.Run(columns+"/"+alter, func(t *testing.T) {
 				f := newFixture(t)
-				f.exec("set time_zone = '+09:00'", "create table t (id int primary key, n int, "+columns+", h int as (day(g)) stored, key (g))",
+				f.exec("set time_zone = '+09:00'", "create table t (id int primary key, n int, s char(9), "+columns+", h int as (day(g)) stored, key (g))",
 					"insert into t (id, n, at) values (1, 1, '2027-01-02 03:00:00+09:00')", "set time_zone = '+00:00'")
 				if alter == "comment ''" {
 					f.redescribe("t", func(t *catalog.Table) { t.Semantics = 0 })

@@ -58,6 +58,8 @@ func (r *run) report() {
 		ok.Info = newInfo("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d", r.records, r.deleted, skipped, r.warned)
 	case r.Ignore:
 		ok.Info = newInfo(recordsInfo, r.records, skipped, r.warned)
+	case r.Input != nil:
+		ok.Info = newInfo(recordsInfo, r.records, r.deleted+r.changed, r.warned)
 	default:
 		ok.Info = newInfo(recordsInfo, r.records, r.deleted+touched, r.warned)
 	}
