@@ -18,7 +18,8 @@ func TestFeedTellsAReplicaAllThatItNeeds(t *testing.T) {
 			ALTER TABLE t MODIFY e JSON, MODIFY s BIT(32)`,
 		"floats": `CREATE TABLE t (d DOUBLE(8,2), f FLOAT(8,2), u DOUBLE); INSERT INTO t SELECT n * 97.131, n * 97.131, n / 7 FROM ` + numbers(3) + `;
 			ALTER TABLE t MODIFY d DOUBLE(10,2), MODIFY f FLOAT(12,4), MODIFY u DOUBLE UNSIGNED`,
-		"ignored": `CREATE TABLE t (engine INT) ENGINE = MyISAM; CREATE TABLE u (n INT); ALTER TABLE u ENGINE 'MEMORY', ADD engine INT; BEGIN; INSERT INTO u VALUES (1, 1);
+		"ignored": `CREATE TABLE t (engine INT) ENGINE = MyISAM ROW_FORMAT=FIXED; CREATE TABLE u (n INT); ALTER TABLE u ENGINE 'MEMORY', ADD engine TEXT;
+			ALTER TABLE u MODIFY n BIGINT, ALGORITHM=INPLACE; CREATE FULLTEXT INDEX words ON u (engine) LOCK NONE; BEGIN; INSERT INTO u VALUES (1, 1);
 			INSERT INTO t VALUES (1); COMMIT; ALTER TABLE t ADD x INT /*!80401 DEFAULT 5 */; CREATE VIEW v AS SELECT 1 /*!80401 + 1 */ AS n`,
 		"members": "CREATE TABLE t (m ENUM('m', 'M') CHARSET binary); CREATE TABLE shown AS SELECT * FROM t; INSERT INTO shown VALUES ('M')",
 	} {
@@ -43,6 +44,7 @@ func TestFeedRefusesWhatAReplicaWouldComputeOtherwise(t *testing.T) {
 		"SET time_zone = '+09:00'; UPDATE t SET id = 3",
 		"ALTER TABLE texts ADD note TEXT DEFAULT ''", "ALTER TABLE texts MODIFY c BINARY(5)", "ALTER TABLE texts MODIFY at YEAR",
 		"ALTER TABLE listed CONVERT TO CHARACTER SET utf8mb4", "ALTER TABLE texts CONVERT TO CHARACTER SET utf8mb4, MODIFY body TEXT",
+		"CREATE TABLE made (FOREIGN KEY (id) REFERENCES t (id)) SELECT id FROM t",
 		"SET NAMES utf8; ALTER TABLE t ADD s CHAR(1) DEFAULT '😀'", "SET NAMES binary; ALTER TABLE texts ADD s CHAR(2) DEFAULT 'é'",
 	} {
 		if _, err := source.Exec(statement); err == nil || !strings.Contains(err.Error(), "a replica could not reproduce") {

@@ -1,7 +1,7 @@
 # DDL had another meaning on a replica
 
 - **Found by** an independent tester.
-- **How it showed.** A replica had other values after `TEXT DEFAULT ''`, `CHAR` to `BINARY`, `CONVERT TO` of accented members, a version comment that Varve skipped, a default under another `SET NAMES`, and `TIME` to `YEAR`. It stopped after `ENGINE=MyISAM`, and `CONVERT TO` beside a `MODIFY`.
+- **How it showed.** A replica had other values after `TEXT DEFAULT ''`, `CHAR` to `BINARY`, `CONVERT TO` of accented members, a version comment that Varve skipped, a default under another `SET NAMES`, and `TIME` to `YEAR`. It stopped after `ENGINE=MyISAM`, an `ALGORITHM` that only Varve has for that change, a foreign key in `CREATE TABLE ... SELECT`, and `CONVERT TO` beside a `MODIFY`.
 - **Cause.** The feed passed on words that Varve had ignored. Its guard for `TIME` tested the library's type, which Varve does not use.
 - **Fix.** What Varve ignores is left out of the feed. The others get 1235 while the feed is on.
 - **Test.** `TestFeedTellsAReplicaAllThatItNeeds` and `TestFeedRefusesWhatAReplicaWouldComputeOtherwise`.

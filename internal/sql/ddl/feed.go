@@ -66,6 +66,9 @@ func (r *runner) refuseUnrepeatable() {
 		}
 	case *parse.CreateTable:
 		clauses = ast.Clauses
+		if ast.Query != nil && len(only[*parse.ForeignKeyClause](clauses)) > 0 {
+			check(r.opened.RefuseWithFeed(r.ctx, "a foreign key in CREATE TABLE ... SELECT", "add it afterwards"))
+		}
 	case *parse.AlterTable:
 		clauses = ast.Clauses
 	case *sqlparser.DDL:
