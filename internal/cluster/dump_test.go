@@ -104,19 +104,18 @@ func TestADumpHasWhatANodeWithALaterClockHasAcknowledged(t *testing.T) {
 	dump.expect("(10)", "select v from s")
 }
 
-// The listing is too long for one batch, and its database moves before its last row.
-func TestADumpsLongListingOutlastsAMove(t *testing.T) {
+// The listing is too long for one batch, and the link to the owner breaks before its last row.
+func TestADumpsLongListingOutlastsABrokenLink(t *testing.T) {
 	r := newRig(t, nil)
-	root := r.dial("a", "root@/d").must("create table wide (c" + strings.Join(strings.Split("0123456789", ""), " int, c") + " int)")
+	r.dial("a", "root@/d").must("create table wide (c" + strings.Join(strings.Split("0123456789", ""), " int, c") + " int)")
 	listed := r.dial("a", asDumpTool).must("use d").start(`select repeat('x', 200000), sleep(if(column_name = 'c9', 3, 0)), 'row'
 		from information_schema.columns where table_schema = 'd' and table_name = 'wide'`)
 	time.Sleep(time.Second)
-	r.nodes["b"].inbound.Cut()
-	r.nodes["b"].Close()
+	r.nodes["b"].inbound.Reject()
+	r.nodes["b"].inbound.Repair()
 	if got := <-listed; strings.Count(got, "row") != 10 {
 		t.Errorf("got %.100s", got)
 	}
-	root.must("do 1")
 }
 
 func TestADumpWhoseListingIsInterruptedIsDisconnected(t *testing.T) {

@@ -83,9 +83,6 @@ func unescape(text string, quote byte) string {
 	return out.String()
 }
 
-// mysqlVersion decides which comments of the form /*!50003 ... */ are read as SQL.
-const mysqlVersion = 80033
-
 // lexer splits text into tokens by MySQL's rules.
 type lexer struct {
 	text       string
@@ -196,7 +193,7 @@ func versionPrefix(comment string) int {
 	if digits < len("50003") {
 		return len("/*!")
 	}
-	if version, err := strconv.Atoi(inside[:digits]); err != nil || version > mysqlVersion {
+	if version, err := strconv.Atoi(inside[:digits]); err != nil || version > lexerVersion {
 		return 0
 	}
 	return len("/*!") + digits

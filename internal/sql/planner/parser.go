@@ -2,6 +2,7 @@ package planner
 
 import (
 	"context"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -36,6 +37,7 @@ func (p *Parser) FinishStatement() { p.used, p.described = nil, nil }
 
 // Prepare parses a client's statement that may have placeholders.
 func (p *Parser) Prepare(text string) (*parse.Statement, error) {
+	text = parse.LowerVersions(text, p.Vars.Parser.AnsiQuotes)
 	first, taken, err := p.recode(text)
 	if err != nil {
 		return nil, err
@@ -62,6 +64,15 @@ type storedText struct {
 
 // Parse takes a client's text. The rest is as it was sent, since the first statement may change the character set.
 func (p *Parser) Parse(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
+	st, args, rest, err = p.parseFirst(text, several)
+	// Only now is it known where the statement ends, so that those which follow need not be searched each time.
+	if lowered := parse.LowerVersions(text[:len(text)-len(rest)], p.Vars.Parser.AnsiQuotes); !strings.HasPrefix(text, lowered) {
+		return p.parseFirst(lowered+rest, several)
+	}
+	return st, args, rest, err
+}
+
+func (p *Parser) parseFirst(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
 	first, taken, err := p.recode(text)
 	if err != nil {
 		return nil, nil, "", err

@@ -52,7 +52,7 @@ func (p *preparedStatements) prepare(ctx *sql.Context, prepare *sqlparser.Prepar
 	var st *parse.Statement
 	err = p.tracker.parsing(text, func() (err error) {
 		if err = p.parser.Afford(ctx, text); err == nil {
-			st, err = parse.Prepare(text, p.vars.Parser)
+			st, err = parse.Prepare(parse.LowerVersions(text, p.vars.Parser.AnsiQuotes), p.vars.Parser)
 		}
 		return err
 	})

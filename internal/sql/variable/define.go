@@ -25,9 +25,6 @@ import (
 // to be escaped in the text of a statement.
 const MaxPacketBytes = 320 << 20
 
-// Version is the MySQL version that Varve claims to be.
-const Version = "8.0.33-Varve"
-
 // DefaultSlowAfter is the default of @@long_query_time. It is several times what a commit should take.
 const DefaultSlowAfter = time.Second
 
@@ -172,6 +169,7 @@ var Define = sync.OnceFunc(func() {
 			Type: types.NewSystemUintType(name, 0, math.MaxUint64), Default: uint64(0),
 		}})
 	}
+	define(terminologyVariable, true, types.NewSystemEnumType(terminologyVariable, "NONE"), "NONE")
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
 	if err := sql.SystemVariables.AssignValues(map[string]any{
 		"collation_connection":   catalog.DefaultCollation.Name(),

@@ -134,7 +134,7 @@ func (s *Set) Put(x Name, to Value) (err error) {
 		}
 	}
 	defer func() {
-		if err == nil && !s.OfRoutine(x) {
+		if err == nil && !s.OfRoutine(x) && x != System(terminologyVariable) {
 			s.noteChange(x)
 		}
 	}()

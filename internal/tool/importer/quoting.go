@@ -29,7 +29,8 @@ type modes struct {
 
 // lex divides a text as the server will, as far as that is known.
 func (m *modes) lex(text string) tokens {
-	return parse.LexQuoting(text, m.quoting == quotesNames)
+	ansi := m.quoting == quotesNames
+	return parse.LexQuoting(parse.LowerVersions(text, ansi), ansi)
 }
 
 // quotingOf returns what a value would mean as the sql_mode.
