@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 func TestMovingInCopiesAgainWhatItCannotFollow(t *testing.T) {
@@ -23,6 +26,9 @@ func TestMovingInCopiesAgainWhatItCannotFollow(t *testing.T) {
 			{"SET sql_mode = ''; ALTER TABLE t ADD note TEXT DEFAULT '', ADD text CHAR(1) DEFAULT '', ADD at TIMESTAMP NULL; ALTER TABLE t ALTER text SET DEFAULT 'a'", ""},
 			{"/*M! ALTER TABLE t ADD at DATETIME(6) */; UPDATE t SET at = '2027-01-04 10:00:00.7'; ALTER TABLE t MODIFY at DATETIME", "t"},
 			{"/*M! ALTER TABLE t ADD url TEXT UNIQUE */; UPDATE t SET url = n; SET STATEMENT lock_wait_timeout = 5 FOR ALTER TABLE t ADD b BIGINT; DELETE FROM t LIMIT 1", ""},
+			{"ALTER TABLE parts PARTITION BY LIST (id) (PARTITION p VALUES IN (5, 15)); ALTER TABLE parts REORGANIZE PARTITION p INTO (PARTITION q VALUES IN (5))", "parts"},
+			{`CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b (id INT, FOREIGN KEY (id) REFERENCES a (id));
+				ALTER TABLE a ADD n SERIAL; ALTER TABLE a RENAME COLUMN id TO k`, "a, b"},
 			{"/*M! ALTER TABLE child ADD u CHAR(36) DEFAULT UUID() */; DELETE FROM parent WHERE id = 1", "child"},
 		} {
 			if strings.HasPrefix(c.statements, "/*M!") && !old.mariaDB {
@@ -99,6 +105,25 @@ func TestMovingInCopiesAgainWhatDDLHasLeftDifferent(t *testing.T) {
 		m.inSession(statements)
 		importer.until("it has copied "+table, func() bool { return strings.Contains(importer.output(), ": "+table+" copied again") })
 	}
+	m.cutOver(0)
+	m.expectEqual()
+}
+
+// The slow store keeps the importer between its snapshot and its first read.
+func TestMovingInHoldsUpNoMigrationAtTheSource(t *testing.T) {
+	t.Parallel()
+	node := clustertest.StartNode(t, clustertest.Start(t, "--latency", "300ms"), "node").MySQL
+	m := newMoving(t, startOldMariaDB(t), node, "shop")
+	m.inSession("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+	importer := m.start("--follow").untilItSays(readyForCutover)
+	m.inSession("ALTER TABLE t ADD id SERIAL")
+	importer.until("it has locked the table", func() bool {
+		_, err := m.source.Exec("LOCK TABLES t WRITE NOWAIT; UNLOCK TABLES")
+		return err != nil || strings.Contains(importer.output(), "copied again")
+	})
+	time.Sleep(100 * time.Millisecond) // or it might still have the global lock
+	m.inSession("SET lock_wait_timeout = 100; ALTER TABLE t ADD later INT")
+	importer.untilItSays(readyForCutover)
 	m.cutOver(0)
 	m.expectEqual()
 }

@@ -96,7 +96,7 @@ func TestMovingInFollowsMariaDBsSpellings(t *testing.T) {
 func TestMovingInNamesMariaDBsJSONFunctions(t *testing.T) {
 	t.Parallel()
 	m := newMoving(t, startOldMariaDB(t), startLoneNode(t), "shop")
-	m.inSession("CREATE TABLE plain (doc JSON)")
+	m.inSession("CREATE TABLE plain (doc JSON); CREATE PROCEDURE p() INSERT INTO json_log (id) VALUES (1)")
 	m.copyThenStop()
 	m.inSession(`CREATE TABLE t (doc JSON, paid TEXT AS (JSON_VALUE(doc, '$.paid'))); CREATE VIEW v AS SELECT JSON_OBJECT('b', 1, 'a', doc) AS o FROM plain;
 		CREATE TRIGGER g BEFORE INSERT ON plain FOR EACH ROW SET NEW.doc = json_set (NEW.doc, '$.a', 1)`)

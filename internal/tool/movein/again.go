@@ -21,7 +21,8 @@ import (
 // unfollowed is the error of such DDL.
 type unfollowed struct {
 	error
-	names []string
+	names   []string
+	renames bool // a table or a column, and so changes the foreign keys of all its children
 }
 
 // failed returns an *unfollowed, unless the cause will pass, or a new copy would not cure it.
@@ -30,8 +31,10 @@ func (d *definition) failed(cause error) error {
 	if isTransient(cause) || errors.Is(cause, context.Canceled) || d.names == nil {
 		return err
 	}
-	return &unfollowed{err, d.names}
+	return &unfollowed{err, d.names, d.renames()}
 }
+
+func (d *definition) renames() bool { return d.lexed().has("rename", "change") }
 
 // defined is for definition.names.
 func (s statement) defined() (names []string) {
@@ -71,7 +74,7 @@ func (c *comparer) blameDDL(b *batch, err error) error {
 	for _, change := range b.changes {
 		code, name := importer.CodeOf(err), catalog.Fold(change.Table)
 		if c.altered[name] && (code == checkViolated || (code == rowNotFound || code == duplicateKey) && strings.Contains(catalog.Fold(err.Error()), "'"+name+"'")) {
-			return &unfollowed{err, []string{name}}
+			return &unfollowed{error: err, names: []string{name}}
 		}
 	}
 	return err
@@ -92,8 +95,12 @@ func (f *follower) passOverAstray(b *batch) error {
 			used = append(used, s.nameAt(i+1).name)
 		}
 	}
+	changed := slices.Clone(def.names)
+	if def.renames() {
+		changed = append(changed, f.children.of(def.names)...)
+	}
 	switch {
-	case def.names != nil && !slices.ContainsFunc(def.names, func(name string) bool { return !f.isAstray(name) }):
+	case changed != nil && !slices.ContainsFunc(changed, func(name string) bool { return !f.isAstray(name) }):
 		b.definition = nil
 	case def.refusal != nil || slices.ContainsFunc(used, f.isAstray):
 		return stoppedAt(f.sent, def.failed(cmp.Or(def.refusal, errUsesAstray)))
@@ -106,6 +113,13 @@ func (f *follower) noteAstray(ctx context.Context, ddl *unfollowed) error {
 	tables, err := f.target.linkedTables(ctx)
 	if err != nil {
 		return err
+	}
+	if ddl.renames {
+		children, err := f.target.children(ctx)
+		if err != nil {
+			return err
+		}
+		ddl.names = append(ddl.names, children.of(ddl.names)...)
 	}
 	names := slices.Clone(f.astray)
 	for next := ddl.names; len(next) > 0; next = next[1:] {
@@ -134,25 +148,28 @@ func (f *follower) onlyAstray(objects []object) []object {
 }
 
 // copyAgain precedes another attempt, even if it succeeds.
-func (f *follower) copyAgain(ctx context.Context) error {
+func (f *follower) copyAgain(ctx context.Context) (err error) {
 	names := strings.Join(f.astray, ", ")
 	f.report(func(p *Progress) { p.Obstacle = fmt.Errorf("copying %s again", names) })
 	ours, err := f.target.objects(ctx)
 	if err = cmp.Or(err, f.dropAll(ctx, f.onlyAstray(ours))); err != nil {
 		return err
+	} else if f.children, err = f.target.children(ctx); err != nil {
+		return err
 	}
-	s := snapshot{ctx: ctx, followed: true}
-	defer s.close()
+	s := newSnapshot(ctx, true)
+	ctx = s.ctx
+	defer func() { err = s.close(err) }()
 	theirs, err := f.definitions(ctx, f.source)
 	if err == nil {
-		err = f.takeSnapshot(ctx, &s, theirs, f.onlyAstray(theirs))
+		err = f.takeSnapshot(ctx, s, theirs, f.onlyAstray(theirs))
 	}
 	if err != nil {
 		return ofSource(err)
 	} else if err := f.applyLog(ctx, s.position, nil); err != nil {
 		return err
 	}
-	return cmp.Or(stoppedAt(s.position, f.copyAstray(ctx, &s, f.onlyAstray(theirs))), fmt.Errorf("%w: %s copied again", errTryAgain, names))
+	return cmp.Or(stoppedAt(s.position, f.copyAstray(ctx, s, f.onlyAstray(theirs))), fmt.Errorf("%w: %s copied again", errTryAgain, names))
 }
 
 // copyAstray follows the last of the log before a snapshot, which may not have been worth a commit.

@@ -72,3 +72,19 @@ func (c cascade) keysOf(parents change) (keys []string) {
 	}
 	return keys
 }
+
+// children has a parent and a child for each foreign key, whether or not it cascades.
+type children [][]string
+
+func (s server) children(ctx context.Context) (children, error) {
+	return s.texts(ctx, "SELECT REFERENCED_TABLE_NAME, TABLE_NAME FROM information_schema.REFERENTIAL_CONSTRAINTS WHERE CONSTRAINT_SCHEMA = ?", s.database)
+}
+
+func (c children) of(parents []string) (names []string) {
+	for _, key := range c {
+		if slices.Contains(parents, catalog.Fold(key[0])) {
+			names = append(names, catalog.Fold(key[1]))
+		}
+	}
+	return names
+}

@@ -72,7 +72,7 @@ func (f *follower) compareRound(ctx context.Context, final bool) error {
 			return err
 		}
 	} else if names := f.misfollowed(); names != nil && !final { // the source has run no DDL since the definitions were compared
-		return &unfollowed{fmt.Errorf("DDL has had another result in Varve: %w", f.differences(lastingDifference)), names}
+		return &unfollowed{error: fmt.Errorf("DDL has had another result in Varve: %w", f.differences(lastingDifference)), names: names}
 	}
 	return f.compareRows(ctx, final)
 }

@@ -33,10 +33,11 @@ const (
 // copyAll makes the first copy, and returns its position. A snapshot ends with its connections, so
 // after any failure but Varve's the copy begins anew. After one of Varve's, only the unfinished tables do.
 func (m *Move) copyAll(ctx context.Context) (_ inbound.Position, err error) {
-	s := snapshot{ctx: ctx, followed: m.Follow}
+	s := newSnapshot(ctx, m.Follow)
+	ctx = s.ctx
 	m.report(func(p *Progress) { p.CopiedRows = 0 })
 	defer func() {
-		s.close()
+		err = s.close(err)
 		if isOfSchemaChange(err) {
 			err = fmt.Errorf("%w: %w", errTryAgain, err)
 		}
@@ -45,7 +46,7 @@ func (m *Move) copyAll(ctx context.Context) (_ inbound.Position, err error) {
 	if err != nil || len(problems) > 0 {
 		return s.position, cmp.Or[error](err, &problems)
 	}
-	if err := m.takeSnapshot(ctx, &s, objects, objects); err != nil {
+	if err := m.takeSnapshot(ctx, s, objects, objects); err != nil {
 		return s.position, ofSource(err)
 	}
 	left, err := m.source.tables(ctx)
@@ -67,7 +68,7 @@ func (m *Move) copyAll(ctx context.Context) (_ inbound.Position, err error) {
 			}
 		}
 		begun = true
-		if err := m.copyTables(ctx, &s, left); err != nil {
+		if err := m.copyTables(ctx, s, left); err != nil {
 			return err
 		}
 		return m.target.run(ctx, &inbound.Step{Verb: inbound.Apply, To: s.position}, forRows)

@@ -35,6 +35,7 @@ type follower struct {
 	sentAt   time.Time
 	inFlight chan flight
 	astray   []string // see again.go
+	children children // in Varve, while any object is astray
 }
 
 // flight is a batch on its way.

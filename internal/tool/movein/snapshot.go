@@ -6,7 +6,9 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"fmt"
+	"time"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/inbound"
 	"github.com/varvedb/varve/internal/tool/importer"
 )
@@ -14,6 +16,7 @@ import (
 // snapshot is several connections that see the source as it was at one position.
 type snapshot struct {
 	ctx      context.Context // of its queries, to cancel one of which would end its connection
+	cancel   context.CancelCauseFunc
 	all      []*sql.Conn
 	idle     chan *sql.Conn
 	followed bool             // by the log
@@ -23,10 +26,36 @@ type snapshot struct {
 // discard closes a connection, and does not return it to its pool with its locks or its transaction.
 func discard(conn *sql.Conn) { _ = conn.Raw(func(any) error { return driver.ErrBadConn }) }
 
-func (s *snapshot) close() {
+func newSnapshot(ctx context.Context, followed bool) *snapshot {
+	s := &snapshot{followed: followed}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	return s
+}
+
+// close returns the outcome of the work with the snapshot, or the reason why that was given up.
+func (s *snapshot) close(outcome error) error {
+	if outcome != nil {
+		outcome = cmp.Or(context.Cause(s.ctx), outcome)
+	}
+	s.cancel(nil)
 	for _, conn := range s.all {
 		discard(conn)
 	}
+	return outcome
+}
+
+// giveWay ends the snapshot once a table cannot be read. DDL is then waiting for the snapshot's lock. The application
+// waits behind that, and so do the snapshot's own readers, which is a deadlock that the source cannot see.
+func (s *snapshot) giveWay(conn *sql.Conn, reads []string) {
+	const lockTimeout, pause = 1205, 250 * time.Millisecond
+	err := execute(s.ctx, conn, "SET lock_wait_timeout = 1")
+	for err == nil {
+		err = cmp.Or(clock.Sleep(s.ctx, pause), execute(s.ctx, conn, reads...))
+	}
+	if importer.CodeOf(err) == lockTimeout || isOfSchemaChange(err) {
+		err = fmt.Errorf("%w to let DDL at the source go on", errTryAgain)
+	}
+	s.cancel(ofSource(err))
 }
 
 func execute(ctx context.Context, conn *sql.Conn, statements ...string) (err error) {
@@ -39,14 +68,14 @@ func execute(ctx context.Context, conn *sql.Conn, statements ...string) (err err
 // takeSnapshot stops the source's commits only while the transactions begin. It fails unless the objects are still as given.
 func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []object) error {
 	s.idle = make(chan *sql.Conn, m.Connections)
-	for range m.Connections + 1 {
+	for range m.Connections + 2 {
 		conn, err := m.source.raw.Conn(ctx)
 		if err != nil {
 			return err
 		}
 		s.all = append(s.all, conn)
 	}
-	locker, readers := s.all[0], s.all[1:]
+	locker, watcher, readers := s.all[0], s.all[1], s.all[2:]
 	if err := execute(ctx, locker, "SET lock_wait_timeout = 2", "FLUSH LOCAL TABLES WITH READ LOCK"); err != nil {
 		return err
 	}
@@ -60,13 +89,14 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []
 	if err != nil {
 		return err
 	}
-	statements := []string{"UNLOCK TABLES", "BEGIN"}
+	var reads []string
 	for _, o := range toCopy {
 		if o.kind == "TABLE" { // from here on DDL has to wait
-			statements = append(statements, "DO (SELECT 1 FROM "+importer.QuoteName(o.name)+" LIMIT 0)")
+			reads = append(reads, "DO (SELECT 1 FROM "+importer.QuoteName(o.name)+" LIMIT 0)")
 		}
 	}
-	if err := execute(ctx, locker, statements...); err != nil && !isOfSchemaChange(err) {
+	go s.giveWay(watcher, reads)
+	if err := execute(ctx, locker, append([]string{"UNLOCK TABLES", "BEGIN"}, reads...)...); err != nil && !isOfSchemaChange(err) {
 		return err
 	}
 	if now, err := m.definitions(ctx, m.source); err != nil {

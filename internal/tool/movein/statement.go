@@ -169,7 +169,8 @@ func (s statement) ofObject(kind int) (string, error) {
 
 // onlyArrangesPartitions reports whether the rest of an ALTER TABLE leaves its rows alone, and changes only what Varve does not have.
 func (s statement) onlyArrangesPartitions() bool {
-	return s.at(1).Is("partition", "partitioning") && s.at(0).Is("add", "reorganize", "coalesce", "rebuild", "analyze", "optimize", "repair", "remove")
+	ofRanges := s.at(0).Is("reorganize") && s.mentions("than") // lists lose the rows whose values they lose
+	return s.at(1).Is("partition", "partitioning") && (ofRanges || s.at(0).Is("add", "coalesce", "rebuild", "analyze", "optimize", "repair", "remove"))
 }
 
 var errSpans = errors.New("a statement spans two databases")
