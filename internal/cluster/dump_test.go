@@ -108,8 +108,8 @@ func TestADumpHasWhatANodeWithALaterClockHasAcknowledged(t *testing.T) {
 func TestADumpsLongListingOutlastsABrokenLink(t *testing.T) {
 	r := newRig(t, nil)
 	r.dial("a", "root@/d").must("create table wide (c" + strings.Join(strings.Split("0123456789", ""), " int, c") + " int)")
-	listed := r.dial("a", asDumpTool).must("use d").start(`select repeat('x', 200000), sleep(if(column_name = 'c9', 3, 0)), 'row'
-		from information_schema.columns where table_schema = 'd' and table_name = 'wide'`)
+	listed := r.dial("a", asDumpTool).must("use d", "start transaction with consistent snapshot").start(`select repeat('x', 2000000), 'row',
+		sleep(2 * (column_name = 'c9')) from information_schema.columns where table_schema = 'd' and table_name = 'wide'`)
 	time.Sleep(time.Second)
 	r.nodes["b"].inbound.Reject()
 	r.nodes["b"].inbound.Repair()

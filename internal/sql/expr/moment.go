@@ -265,11 +265,33 @@ func (x value) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
 		return v.AsTimeDuration(), true, false
 	} else if kindOf(x.t) == kindJSON && !strings.Contains(x.spelled(), ":") {
 		return 0, false, false
-	} else if x.hasDate(env) {
-		r := x.moment(env)
-		return clockOf(r.Time), true, r.trailing
 	}
-	return parseSpan(x.spelled())
+	x, first, last := x.inMicroseconds()
+	if x.hasDate(env) { // MySQL rounds only once the date is gone, so it can reach 24:00:00
+		r := x.moment(env)
+		return clockOf(r.Time) + first, true, r.trailing
+	}
+	text := x.spelled()
+	if strings.HasPrefix(text, "-") {
+		last = -last
+	}
+	span, ok, trailing = parseSpan(text)
+	return span + last, ok, trailing // as in MySQL
+}
+
+var beyondMicroseconds = regexp.MustCompile(`^([^.]*\.\d{6})(\d+)`)
+
+// inMicroseconds cuts a text's fraction to six digits. It returns what rounding would add, by the first of the others and by the last.
+func (x value) inMicroseconds() (_ value, first, last time.Duration) {
+	if kindOf(x.t) != kindText {
+		return x, 0, 0
+	}
+	text := x.spelled()
+	m := beyondMicroseconds.FindStringSubmatch(text)
+	if m == nil {
+		return x, 0, 0
+	}
+	return value{m[1] + text[len(m[0]):], types.LongText}, fractionOf("000000" + m[2]), fractionOf("000000" + m[2][len(m[2])-1:])
 }
 
 // isNumberInDocument finds a number that, unlike others, is no date.
