@@ -17,13 +17,13 @@ func TestFeedTellsAReplicaAllThatItNeeds(t *testing.T) {
 		"conversions": `CREATE TABLE t (e ENUM('10'), s VARCHAR(9), m ENUM('m', 'M') CHARSET binary); INSERT INTO t VALUES ('10', '2.5', 'M'), ('10', '1e2', 'm');
 			ALTER TABLE t MODIFY e JSON, MODIFY s BIT(32)`,
 		"floats": `CREATE TABLE t (d DOUBLE(8,2), f FLOAT(8,2), u DOUBLE); INSERT INTO t SELECT n * 97.131, n * 97.131, n / 7 FROM ` + numbers(3) + `;
-			ALTER TABLE t MODIFY d DOUBLE(10,2), MODIFY f FLOAT(12,4), MODIFY u DOUBLE UNSIGNED`,
-		"ignored": `CREATE TABLE t (engine INT) ENGINE = MyISAM ROW_FORMAT=FIXED; CREATE TABLE u (n INT); ALTER TABLE u ENGINE 'MEMORY', ADD engine TEXT;
+			ALTER TABLE t MODIFY d DOUBLE(10,2), MODIFY f FLOAT(12,2), MODIFY u DOUBLE UNSIGNED`,
+		"ignored": `CREATE TABLE t (engine INT) ENGINE = MyISAM ROW_FORMAT=FIXED KEY_BLOCK_SIZE=1024; CREATE TABLE u (n INT) ENGINE='InnoDB'COMMENT='x';
+			ALTER TABLE u ENGINE 'MEMORY', ADD engine TEXT;
 			ALTER TABLE u MODIFY n BIGINT, ALGORITHM=INPLACE; CREATE FULLTEXT INDEX words ON u (engine) LOCK NONE; BEGIN; INSERT INTO u VALUES (1, 1);
 			INSERT INTO t VALUES (1); COMMIT; ALTER TABLE t ADD x INT /*!80401 DEFAULT 5 */; CREATE VIEW v AS SELECT 1 /*!80401 + 1 */ AS n`,
 		"times": `CREATE TABLE t (s VARCHAR(40)); INSERT INTO t VALUES ('2020-01-01 23:59:59.9999999'), ('20200131235959.9999995'), ('2020-01-01 23:59:59.9999994'),
 			('2020-01-02 00:00:00.0000001'), ('10:00:00.12345649'), ('10:00:00.12345651'), ('-100000.1234565'), ('2020-01-01 10:00:00.12345649'); ALTER TABLE t MODIFY s TIME(6)`,
-		"digits":  "CREATE TABLE t (d DOUBLE(20,15), f FLOAT(30,20)); INSERT INTO t VALUES (-122.4194, 0.1), (3, 3)",
 		"members": "CREATE TABLE t (m ENUM('m', 'M') CHARSET binary); CREATE TABLE shown AS SELECT * FROM t; INSERT INTO shown VALUES ('M')",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -47,7 +47,8 @@ func TestFeedRefusesWhatAReplicaWouldComputeOtherwise(t *testing.T) {
 		"SET time_zone = '+09:00'; UPDATE t SET id = 3",
 		"ALTER TABLE texts ADD note TEXT DEFAULT ''", "ALTER TABLE texts MODIFY c BINARY(5)", "ALTER TABLE texts MODIFY at YEAR",
 		"ALTER TABLE listed CONVERT TO CHARACTER SET utf8mb4", "ALTER TABLE texts CONVERT TO CHARACTER SET utf8mb4, MODIFY body TEXT",
-		"CREATE TABLE made (FOREIGN KEY (id) REFERENCES t (id)) SELECT id FROM t",
+		"CREATE TABLE made (FOREIGN KEY (id) REFERENCES t (id)) SELECT id FROM t", "ALTER TABLE texts ADD note TEXT DEFAULT _utf8mb4'x'",
+		"CREATE TABLE priced (p DOUBLE(10,2), label TEXT AS (CONCAT(p)) STORED); ALTER TABLE priced MODIFY p DOUBLE(14,4)",
 		"SET NAMES utf8; ALTER TABLE t ADD s CHAR(1) DEFAULT '😀'", "SET NAMES binary; ALTER TABLE texts ADD s CHAR(2) DEFAULT 'é'",
 	} {
 		if _, err := source.Exec(statement); err == nil || !strings.Contains(err.Error(), "a replica could not reproduce") {

@@ -112,8 +112,12 @@ func (e *edit) refuseOtherLiterals() {
 		if clause == nil {
 			continue
 		}
-		_, isLiteral := clause.Default.(*sqlparser.SQLVal)
-		t, texts := must(c.Type.SQL()), strings.Join(c.Type.Members, "")+c.Default
+		isLiteral := true
+		switch clause.Default.(type) {
+		case nil, *sqlparser.NullVal, *sqlparser.ParenExpr:
+			isLiteral = false
+		}
+		t, texts := must(c.Type.SQL()), strings.Join(c.Type.Members, "")+c.Default+c.Generated
 		e.refuseIf(isLiteral && (types.IsTextBlob(t) || types.IsJSON(t)), "the default of "+c.Name, "put it in parentheses")
 		unconverted := connection == sql.CharacterSet_binary && c.Type.Collation != "" && expr.EncodeIn(charsetOf(c), texts) != texts
 		replaced := connection == sql.CharacterSet_utf8mb3 && strings.ContainsFunc(texts, func(r rune) bool { return utf8.RuneLen(r) == utf8.UTFMax })

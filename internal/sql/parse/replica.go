@@ -1,8 +1,6 @@
 package parse
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 )
 
@@ -22,28 +20,35 @@ func (s *Statement) ForReplica(edits Edits) string {
 		for _, t := range g.tokens[first:g.next] { // one by one, since version comments may lie between them
 			edits[Extent{t.Start, t.End()}] = ""
 		}
-		name, value := g.at(g.next-1), g.peek()
-		if name.Is("=") {
-			name = g.at(g.next - 2)
+		name, value := g.next-1, g.peek()
+		if g.at(name).Is("=") {
+			name--
 		}
-		if neutral := neutralValueOf(clauses, strings.ToLower(name.Text), strings.ToLower(value.Value())); neutral != "" {
-			edits[Extent{value.Start, value.End()}] = neutral
+		neutral := neutralValueOf(clauses, strings.ToLower(g.at(name).Text), value.Value())
+		if neutral != "" && !g.at(name-1).Is("change", "column") {
+			edits[Extent{value.Start, value.End()}] = " " + neutral + " "
 		}
 	}
 	return edits.Apply(rewordSkipped(s.Text, s.origin.options(), func(comment []byte) { comment[len("/*")] = ' ' }))
 }
 
-// neutralValues has what stands in for any value of an option, or for one.
-var neutralValues = map[string]string{"engine": "InnoDB", "algorithm": "DEFAULT", "lock": "DEFAULT", "row_format=fixed": "DEFAULT"}
+// neutralValues has what stands in for the value of an option.
+var neutralValues = map[string]string{"engine": "InnoDB", "algorithm": "DEFAULT", "lock": "DEFAULT", "row_format": "DEFAULT", "key_block_size": "0"}
 
 // neutralValueOf returns "" unless two words are such an option, and not, say, a column named engine and its type.
 func neutralValueOf(clauses []Clause, name, value string) string {
-	neutral := cmp.Or(neutralValues[name], neutralValues[name+"="+value])
-	if neutral == "" || !slices.ContainsFunc(clauses, func(c Clause) bool {
-		option, ok := c.(*OptionClause)
-		return ok && option.Name == name && strings.EqualFold(option.Value, value)
-	}) {
+	if neutralValues[name] == "" {
 		return ""
 	}
-	return neutral
+	options := map[string]string{"engine": "innodb"}
+	for _, c := range clauses {
+		if option, ok := c.(*OptionClause); ok {
+			options[option.Name] = strings.ToLower(option.Value)
+		}
+	}
+	tunesInnoDB := (name == "row_format" || name == "key_block_size") && options["engine"] == "innodb" && options[name] != "fixed"
+	if value == "" || tunesInnoDB || !strings.EqualFold(options[name], value) {
+		return ""
+	}
+	return neutralValues[name]
 }

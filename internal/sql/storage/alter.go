@@ -165,11 +165,11 @@ func NeedsConversion(old, now *catalog.Column) bool {
 	return !now.Type.Holds(old.Type) || now.Bounds() != "" && now.Bounds() != old.Bounds() && !widensFloat(old.Bounds(), now.Bounds())
 }
 
-// widensFloat reports whether every value within the digits of a FLOAT or a DOUBLE is within its new ones.
+// widensFloat reports whether every value within the digits of a FLOAT or a DOUBLE is within its new ones, and is spelled as before.
 func widensFloat(old, now string) bool {
 	var digits, places, newDigits, newPlaces int
 	_, err := fmt.Sscanf(strings.TrimSuffix(old, " unsigned")+now, "(%d,%d)(%d,%d)", &digits, &places, &newDigits, &newPlaces)
-	return err == nil && newPlaces >= places && newDigits-newPlaces >= digits-places && (strings.HasSuffix(old, "unsigned") || !strings.HasSuffix(now, "unsigned"))
+	return err == nil && newPlaces == places && newDigits >= digits && (strings.HasSuffix(old, "unsigned") || !strings.HasSuffix(now, "unsigned"))
 }
 
 // ChangesResults reports whether a column's new definition may change what it computes, or what is computed from it,
