@@ -127,3 +127,23 @@ func TestMovingInHoldsUpNoMigrationAtTheSource(t *testing.T) {
 	m.cutOver(0)
 	m.expectEqual()
 }
+
+// The open handler stands for a long query.
+func TestMovingInFlushesNoTableBesideALongQuery(t *testing.T) {
+	t.Parallel()
+	m := newMoving(t, startOldMySQL(t), startLoneNode(t), "shop")
+	m.inSession(`CREATE TABLE t (n INT); INSERT INTO t VALUES (1); CREATE DATABASE other; CREATE TABLE other.report (n INT);
+		CREATE USER mover; GRANT ALL ON *.* TO mover; REVOKE LOCK TABLES ON *.* FROM mover`)
+	m.old.user = "mover"
+	importer := m.start("--follow").untilItSays(readyForCutover)
+	long, err := m.source.Conn(t.Context())
+	must(t, err)
+	defer long.Close()
+	_, err = long.ExecContext(t.Context(), "HANDLER other.report OPEN")
+	must(t, err)
+	m.inSession("ALTER TABLE t ADD id SERIAL")
+	importer.until("it has given up a snapshot", func() bool { return strings.Count(importer.output(), "resuming after") > 1 }).kill()
+	m.inSession("SET lock_wait_timeout = 1; SELECT * FROM other.report; GRANT LOCK TABLES ON *.* TO mover")
+	m.cutOver(0, "t copied again")
+	m.expectEqual()
+}

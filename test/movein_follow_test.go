@@ -117,6 +117,13 @@ func TestMovingInSaysThatTheSourceWasWrittenAfterTheCutover(t *testing.T) {
 	m.cutOver(0, "since an earlier cutover\n")
 	m.inSession("INSERT INTO t VALUES (1)")
 	m.cutOver(1, "the source has changed since")
+
+	m = newMoving(t, m.old, m.node, "mixed")
+	m.inSession("CREATE TABLE t (id INT PRIMARY KEY)")
+	m.copyThenStop()
+	m.cutOver(0)
+	m.inSession("SET binlog_format = MIXED; INSERT INTO t VALUES (1)")
+	m.cutOver(1, "the source has changed since")
 }
 
 func TestMovingInNamesACompressedColumn(t *testing.T) {

@@ -99,7 +99,10 @@ func (m *Move) findLaterChange(ctx context.Context, status inbound.Status, wayBa
 	r.applied, r.replay, r.wayBack = status.Position, func(*batch) {}, wayBack
 	for r.until, err = s.end(ctx); err == nil; {
 		var b *batch
-		if b, err = r.gather(ctx, time.Second); len(b.changes) > 0 || b.definition != nil {
+		b, err = r.gather(ctx, time.Second)
+		if stop, ok := errors.AsType[*Stopped](err); ok && r.located && !errors.As(stop.Err, new(SourceError)) { // at a write that could not be followed
+			return fmt.Errorf("%w: %v", ErrWrittenSince, err)
+		} else if len(b.changes) > 0 || b.definition != nil {
 			return fmt.Errorf("%w: see its log after %v", ErrWrittenSince, status.Position)
 		}
 	}

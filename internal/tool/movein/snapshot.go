@@ -6,9 +6,7 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"fmt"
-	"time"
 
-	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/inbound"
 	"github.com/varvedb/varve/internal/tool/importer"
 )
@@ -44,20 +42,6 @@ func (s *snapshot) close(outcome error) error {
 	return outcome
 }
 
-// giveWay ends the snapshot once a table cannot be read. DDL is then waiting for the snapshot's lock. The application
-// waits behind that, and so do the snapshot's own readers, which is a deadlock that the source cannot see.
-func (s *snapshot) giveWay(conn *sql.Conn, reads []string) {
-	const lockTimeout, pause = 1205, 250 * time.Millisecond
-	err := execute(s.ctx, conn, "SET lock_wait_timeout = 1")
-	for err == nil {
-		err = cmp.Or(clock.Sleep(s.ctx, pause), execute(s.ctx, conn, reads...))
-	}
-	if importer.CodeOf(err) == lockTimeout || isOfSchemaChange(err) {
-		err = fmt.Errorf("%w to let DDL at the source go on", errTryAgain)
-	}
-	s.cancel(ofSource(err))
-}
-
 func execute(ctx context.Context, conn *sql.Conn, statements ...string) (err error) {
 	for i := 0; i < len(statements) && err == nil; i++ {
 		_, err = conn.ExecContext(ctx, statements[i])
@@ -66,7 +50,7 @@ func execute(ctx context.Context, conn *sql.Conn, statements ...string) (err err
 }
 
 // takeSnapshot stops the source's commits only while the transactions begin. It fails unless the objects are still as given.
-func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []object) error {
+func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []object, stopWrites func(context.Context, *sql.Conn, []object) error) error {
 	s.idle = make(chan *sql.Conn, m.Connections)
 	for range m.Connections + 2 {
 		conn, err := m.source.raw.Conn(ctx)
@@ -76,7 +60,7 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []
 		s.all = append(s.all, conn)
 	}
 	locker, watcher, readers := s.all[0], s.all[1], s.all[2:]
-	if err := execute(ctx, locker, "SET lock_wait_timeout = 2", "FLUSH LOCAL TABLES WITH READ LOCK"); err != nil {
+	if err := cmp.Or(execute(ctx, locker, "SET lock_wait_timeout = 2"), stopWrites(ctx, locker, toCopy)); err != nil {
 		return err
 	}
 	err := m.inParallel(ctx, len(readers), func(ctx context.Context, i int) error {
@@ -95,10 +79,10 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []
 			reads = append(reads, "DO (SELECT 1 FROM "+importer.QuoteName(o.name)+" LIMIT 0)")
 		}
 	}
-	go s.giveWay(watcher, reads)
 	if err := execute(ctx, locker, append([]string{"UNLOCK TABLES", "BEGIN"}, reads...)...); err != nil && !isOfSchemaChange(err) {
 		return err
 	}
+	go s.giveWay(watcher, locker, reads)
 	if now, err := m.definitions(ctx, m.source); err != nil {
 		return err
 	} else if !sameDefinitions(objects, now) {
