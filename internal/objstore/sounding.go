@@ -3,6 +3,7 @@ package objstore
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -21,7 +22,7 @@ const (
 // lag is what soundings have shown of one kind of request.
 type lag struct {
 	took  atomic.Int64 // the time.Duration of the last, or zero if any answer since has been quick
-	quick atomic.Bool  // some answer has been quick since the last was sent
+	quick atomic.Int64 // how many answers have been quick
 }
 
 // lags returns the node's lag and the tenant's. The store may be slow for one prefix alone, and quick for all others.
@@ -35,6 +36,9 @@ func (c *Client) allowance(kind requestKind) time.Duration {
 	return time.Duration(max(lags[0].took.Load(), lags[1].took.Load()))
 }
 
+// IsVerySlow reports whether the store answers creates, but takes seconds to do so.
+func (c *Client) IsVerySlow() bool { return c.allowance(kindCreate) > 0 }
+
 func (c *Client) deadline(r *request) time.Duration {
 	return c.scheduler.deadline(r) + c.allowance(r.kind)
 }
@@ -42,7 +46,7 @@ func (c *Client) deadline(r *request) time.Duration {
 // answered takes in how long a try took.
 func (l *lag) answered(took time.Duration) {
 	if took < baseDeadline/2 {
-		l.quick.Store(true)
+		l.quick.Add(1)
 		l.took.Store(0)
 	}
 }
@@ -68,16 +72,21 @@ func (c *Client) sound(ctx context.Context, r *request) {
 	ctx, cancel := context.WithTimeout(ctx, soundingLimit)
 	defer cancel()
 	c.countSent(r)
-	for _, l := range c.lags(r.kind) {
-		l.quick.Store(false)
+	// It speaks for every kind of request, until one of that kind is quick. Each would take a quarter of a minute to learn for itself.
+	quick := map[*lag]int64{}
+	for kind := range kinds {
+		for _, l := range c.lags(kind) {
+			quick[l] = l.quick.Load()
+		}
 	}
 	start := time.Now()
 	got := r.call(ctx)
 	took := time.Since(start)
 	c.count(countBytesRead, int64(len(got.data)))
+	own := c.lags(r.kind)
 	// If others have been quick meanwhile, this copy was only held up by an outage.
-	for _, l := range c.lags(r.kind) {
-		if got.answered() && !l.quick.Load() {
+	for l, before := range quick {
+		if got.answered() && l.quick.Load() == before && (slices.Contains(own[:], l) || l.took.Load() == 0 && took > baseDeadline) {
 			l.took.Store(int64(min(took, soundingLimit))) // the process may have been paused
 			l.answered(took)
 		}

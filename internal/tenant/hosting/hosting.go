@@ -31,7 +31,9 @@ const (
 	openWait  = 30 * time.Second
 	openLimit = 10 * time.Minute
 	// closeLimit bounds a clean close. Past it the next owner waits out a lease.
-	closeLimit = 20 * time.Second
+	// A store that takes seconds for each request gets slowCloseLimit, since a takeover would then take minutes.
+	closeLimit     = 20 * time.Second
+	slowCloseLimit = 55 * time.Second
 	// Those who waited for a database are let in this far apart, in the order in which
 	// they came. Thousands at once would advance in step, and none commit until all did.
 	queueStep = 100 * time.Microsecond
@@ -211,13 +213,22 @@ func (n *Node) keep(ctx context.Context, id base.DatabaseID, d *database) {
 		if err := d.prepareRelease(); err != nil {
 			log.Warn("counters not saved before closing", "err", err)
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
-		defer cancel()
-		if err := opened.Close(ctx); err != nil {
+		if err := n.closeCleanly(opened); err != nil {
 			log.Warn("database not closed cleanly", "err", err)
 			opened.Abort()
 		}
 	}
+}
+
+func (n *Node) closeCleanly(opened *db.DB) error {
+	ctx, cancel := context.WithTimeout(context.Background(), slowCloseLimit)
+	defer cancel()
+	defer time.AfterFunc(closeLimit, func() {
+		if !n.cfg.Env.StoreFor(opened.ID()).IsVerySlow() {
+			cancel()
+		}
+	}).Stop()
+	return opened.Close(ctx)
 }
 
 // prepareRelease has a short limit, as clients wait for the next owner meanwhile.

@@ -10,8 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
-func TestKnownBugAPlannedStopOnAVerySlowStoreIsClean(t *testing.T) {
-	// Shows as: the database was not released
+func TestAPlannedStopOnAVerySlowStoreIsClean(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		objects := simstore.NewMemory()
 		store := simstore.New(objects, 1)
