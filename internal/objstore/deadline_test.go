@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -22,6 +23,10 @@ func (b swallowing) Create(ctx context.Context, _ string, _ []byte) error {
 		<-ctx.Done()
 	}
 	return ctx.Err()
+}
+
+func (b swallowing) Get(ctx context.Context, name string, _ objstore.Range) ([]byte, error) {
+	return nil, b.Create(ctx, name, nil)
 }
 
 func TestSwallowedRequestsAreSoonGivenUp(t *testing.T) {
@@ -63,7 +68,7 @@ func TestManyUploadsOnANarrowLinkGetThere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(at(t, objstore.PriorityCheckpoint), time.Hour)
 		defer cancel()
-		c, pack := objstore.NewClient(&narrow{bytesPerSecond: 1 << 20}, objstore.Config{}), make([]byte, 4<<20)
+		c, pack := objstore.NewClient(&narrow{Bucket: simstore.NewMemory(), bytesPerSecond: 1 << 20}, objstore.Config{}), make([]byte, 4<<20)
 		var failed atomic.Int64
 		w := arrivals(t, 64, 0, func(int) error {
 			if c.Create(ctx, "pack", pack, nil) != nil {

@@ -166,6 +166,9 @@ func (c *Client) try(ctx context.Context, r *request, t *ticket) reply {
 	defer c.link.leave(r)
 	tryCtx, stop := c.withDeadline(ctx, r)
 	defer stop()
+	if r.kind == kindCreate && r.slowdown >= maxSlowdownInSilence && r.bytes > smallBytes {
+		defer c.askForNothing(tryCtx)()
+	}
 	var got reply
 	if r.hedged {
 		got = c.sendHedged(tryCtx, r, t)

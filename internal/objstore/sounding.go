@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 // A short deadline cannot tell a store that is down from one that is very slow, and a long one would keep
@@ -90,5 +93,26 @@ func (c *Client) sound(ctx context.Context, r *request) {
 			l.took.Store(int64(min(took, soundingLimit))) // the process may have been paused
 			l.answered(took)
 		}
+	}
+}
+
+// askForNothing sends a request with no body, beside a large one that keeps timing out. If the store
+// answers, it is the body that is slow, and its deadlines may grow: see slowdownAfter.
+func (c *Client) askForNothing(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(withoutProgress(ctx))
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		r := c.getRequest(ctx, ProbeName(), Range{})
+		if clock.Sleep(ctx, baseDeadline/2) != nil || c.Silence() < baseDeadline/4 {
+			return
+		}
+		c.countSent(r)
+		if r.call(ctx).answered() {
+			c.silence.answered()
+		}
+	})
+	return func() {
+		cancel()
+		asking.Wait()
 	}
 }
