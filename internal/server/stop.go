@@ -13,6 +13,8 @@ import (
 const (
 	// stopPatience leaves a third of the 90 s in which a node stops for closing its databases.
 	stopPatience = time.Minute
+	// closedAfter is when even a very slow store is no longer waited for.
+	closedAfter = 80 * time.Second
 	// refusalLimit is how long a node that still has databases may refuse statements, and so leave those databases
 	// unserved. It is also the time that the last statement which such a node accepts is sure to get.
 	refusalLimit = 30 * time.Second
@@ -38,6 +40,7 @@ func (p *Process) windDown() {
 			p.engine.Processes().InterruptOlder(lastChance, errOutOfTime)
 		}
 	})
+	p.node.CloseBy(signalled.Add(closedAfter))
 	p.ready.Store(false)
 	p.server.EndDumps()
 	if p.cluster != nil {

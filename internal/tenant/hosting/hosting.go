@@ -63,6 +63,7 @@ type Node struct {
 	stopping context.Context
 	stop     context.CancelFunc
 	keepers  sync.WaitGroup
+	closeBy  atomic.Pointer[time.Time] // see CloseBy
 
 	mu        sync.Mutex
 	databases map[base.DatabaseID]*database // opening, open or closing
@@ -220,8 +221,15 @@ func (n *Node) keep(ctx context.Context, id base.DatabaseID, d *database) {
 	}
 }
 
+// CloseBy keeps a slow store from prolonging any later close beyond a deadline.
+func (n *Node) CloseBy(deadline time.Time) { n.closeBy.Store(&deadline) }
+
 func (n *Node) closeCleanly(opened *db.DB) error {
-	ctx, cancel := context.WithTimeout(context.Background(), slowCloseLimit)
+	limit := slowCloseLimit
+	if deadline := n.closeBy.Load(); deadline != nil {
+		limit = min(limit, max(time.Until(*deadline), closeLimit))
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	defer time.AfterFunc(closeLimit, func() {
 		if !n.cfg.Env.StoreFor(opened.ID()).IsVerySlow() {

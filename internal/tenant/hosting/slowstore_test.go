@@ -33,3 +33,21 @@ func TestAPlannedStopOnAVerySlowStoreIsClean(t *testing.T) {
 		}
 	})
 }
+
+func TestAVerySlowStoreDoesNotKeepANodePastItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := simstore.New(simstore.NewMemory(), 1)
+		defer store.Close()
+		n, _ := newNode(t, store.Bucket("a"), "a")
+		if err := write(t, n); err != nil {
+			t.Fatal(err)
+		}
+		store.SetFaults(simstore.Faults{Latency: simstore.Fixed(7 * time.Second)})
+		deadline := time.Now().Add(25 * time.Second)
+		n.CloseBy(deadline)
+		n.Close()
+		if late := time.Since(deadline); late > 0 {
+			t.Errorf("it closed %v late", late)
+		}
+	})
+}
