@@ -104,3 +104,8 @@ It is arithmetic. Four nodes did 11,000 to 12,200 a second, so the backlog of th
 After a silence, sales are given up because the load waits 10 s on a connection to a silent node.
 
 We did not run the old pressure on these nodes. The 10 GB, though dense, had 6 GB of bundles, since partly filled caches look scattered.
+
+## Again, with a member of etcd in the zone
+A review listed the pause of 98 s as a bug. It came from a cluster that was already overloaded, before warming took turns, and the runs just above are its remeasurement on machines.
+We repeated the loss with processes: six nodes and three members of etcd in three zones, 36 small tenants with one client each, and a store at 50-200 ms. The lost zone had etcd's leader and the system database.
+Its 12 tenants paused for 3.2 to 3.9 s when it was killed, and 4.2 to 4.9 s when it was paused. No other waited over 0.3 s. That is one run of each, at light load, so it says nothing of overload.

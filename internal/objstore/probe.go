@@ -85,6 +85,7 @@ func (c *Client) runRaces(ctx context.Context, races []race) (litter []string, e
 	for i := range probeNames * probeRacers {
 		race := &races[i%probeNames]
 		r := c.createRequest(ctx, race.name, fmt.Appendf(nil, "racer %d\n", i))
+		r.crowd = true
 		go func() {
 			err := r.describe(c.persist(ctx, r).err)
 			results <- result{race, err, r.failures > 0}

@@ -32,6 +32,7 @@ type request struct {
 	priority Priority
 	hedged   bool
 	single   bool // it gets one try, and its caller sends something like it instead of a retry
+	crowd    bool // it is one of many that are sent at once, whose retries could swamp a starved store
 	call     func(context.Context) reply
 
 	// failures counts the tries that ended without an answer, and timeouts

@@ -43,6 +43,9 @@ func (c *Client) allowance(kind requestKind) time.Duration {
 func (c *Client) IsVerySlow() bool { return c.allowance(kindCreate) > 0 }
 
 func (c *Client) deadline(r *request) time.Duration {
+	if r.crowd && r.timeouts > 0 && c.rejections.served[r.kind].Load() && c.Silence() < soundingLimit {
+		return soundingLimit // the store is at work, so the last try was probably only waiting its turn
+	}
 	return c.scheduler.deadline(r) + c.allowance(r.kind)
 }
 

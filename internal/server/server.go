@@ -364,12 +364,12 @@ var passing = []error{
 	context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome, db.ErrClockSkew,
 }
 
-// awaitStore repeats probeStore, with twice the time for each try, since the store may only be very slow.
+// awaitStore repeats probeStore. Only the first try is brief, since the store may only be very slow, and each try starts from nothing.
 func (p *Process) awaitStore(ctx context.Context, env *db.Env) error {
 	limit := probeLimit
 	return p.persist(ctx, func(ctx context.Context) error {
 		err := p.probeStore(ctx, env, limit)
-		limit = min(2*limit, longestProbeLimit)
+		limit = longestProbeLimit
 		return err
 	})
 }

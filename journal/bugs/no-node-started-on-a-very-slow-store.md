@@ -4,7 +4,7 @@ With 4 to 7 s for each request, running nodes went on committing, but one that w
 
 **Cause.** Each try at testing the store had 10 s. That ended the [sounding](a-very-slow-store-counted-as-down.md) before it could be answered, so the node never learned longer deadlines.
 
-**Fix.** Each try gets twice the time of the last, up to four minutes.
+**Fix.** Later tries get four minutes.
 
 **Test.** `TestAVerySlowStorePassesTheTestOfAStartingNode`, at 4, 10 and 25 s.
 
