@@ -185,6 +185,7 @@ func expectNewSyntaxRefused(t *testing.T, db *sql.DB) {
 	must(t, err)
 	for statement, args := range map[string][]any{
 		"LOAD DATA LOCAL INFILE 'rows' INTO TABLE novel FIELDS TERMINATED BY 0x09": nil,
+		"SELECT SUM(id) OVER (ROWS ? PRECEDING) FROM novel":                        {1},
 	} {
 		if _, err := tx.Exec(statement, args...); err == nil || !strings.Contains(err.Error(), "varve upgrade") {
 			t.Errorf("%s: %v", statement, err)
