@@ -47,8 +47,6 @@ const (
 	probeLimit = 10 * time.Second
 	// longestProbeLimit is enough for the slowest store that does not count as down.
 	longestProbeLimit = 4 * time.Minute
-	// createLimit outlasts a 404 that the store has cached.
-	createLimit = time.Minute
 	// logCloseLimit bounds the clean-up of shared logs at the end. After that it is left to GC.
 	logCloseLimit = 3 * time.Second
 )
@@ -364,31 +362,45 @@ var passing = []error{
 	context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome, db.ErrClockSkew,
 }
 
-// awaitStore repeats probeStore. Only the first try is brief, since the store may only be very slow, and each try starts from nothing.
+// awaitStore repeats probeStore. A try that is cut short leaves its requests in a starved store's queue.
+// So only the first is, to learn the error, and only if the store has served no create.
 func (p *Process) awaitStore(ctx context.Context, env *db.Env) error {
-	limit := probeLimit
+	first, cutShort := context.WithCancelCause(ctx)
+	defer cutShort(nil)
+	defer time.AfterFunc(probeLimit, func() {
+		switch {
+		case p.started.Swap(true): // a try has failed already
+		case p.store.WriteStall() > probeLimit*9/10:
+			cutShort(context.DeadlineExceeded)
+		default:
+			p.cfg.Logger.Warn(`cannot start yet, as the store is slow to pass its test; "varve doctor" measures it`)
+		}
+	}).Stop()
 	return p.persist(ctx, func(ctx context.Context) error {
-		err := p.probeStore(ctx, env, limit)
-		limit = longestProbeLimit
+		if first.Err() != nil {
+			return p.probeStore(ctx, env)
+		}
+		err := p.probeStore(first, env)
+		if errors.Is(err, context.Canceled) && !errors.Is(err, context.Cause(first)) {
+			return errors.Join(err, context.Cause(first))
+		}
 		return err
 	})
 }
 
 // probeStore tests the store, gives it a system database if it is new, and learns which store it is.
-func (p *Process) probeStore(ctx context.Context, env *db.Env, limit time.Duration) error {
-	probing, cancel := context.WithTimeout(ctx, limit)
+func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
+	ctx, cancel := context.WithTimeout(ctx, longestProbeLimit)
 	defer cancel()
-	if err := p.store.ProbeAll(probing); err != nil {
+	if err := p.store.ProbeAll(ctx); err != nil {
 		return fmt.Errorf("testing the store: %w", err)
 	}
-	if err := p.store.SyncClock(probing, 0); err != nil {
+	if err := p.store.SyncClock(ctx, 0); err != nil {
 		return fmt.Errorf("asking the store for the time: %w", err)
 	}
 	if _, err := env.CheckClock(); err != nil {
 		return err
 	}
-	ctx, cancel = context.WithTimeout(ctx, max(limit, createLimit))
-	defer cancel()
 	if err := db.Create(ctx, env, base.SystemDatabase); err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ With Azurite paused for 94% of the time, a running node made 60 commits in 170 s
 
 - **Cause.** A node tests its store with 37 creates at once. A store that serves fewer in 3.25 s made the rest time out. They were sent again, behind their own abandoned copies, so its queue only grew.
   And the whole test started over after 10, 20, 40 and 80 s.
-- **Fix.** If the store is answering some creates, a retry of one of these gets 30 s. The test starts over only once, to log why the node is waiting.
+- **Fix.** If the store is answering some creates, a retry of one of these gets 30 s. The test is cut short only once, and only if the store serves no create, to log why.
 - **Test.** `server` TestAStartingNodeDoesNotSwampAStarvedStore.
 - **Wrong guess.** That starting over was the whole cause, since those limits add up to 150 s. Without it, the node still did not start.
 - **Cost.** An outage that begins during the test can delay the start by 30 s more.
