@@ -15,7 +15,7 @@ import (
 //   - IF and CASE ask the result that they choose. IF(billable, duration, 0) is the text 01:30:00, but the number 13000, and not 1.
 //   - A user variable converts the value that it has by now, whatever its type was when the statement began.
 //     And it cuts off a double's fraction, which everything else rounds.
-//   - AVG makes an integer from a double, and so takes 2.5 to 2.
+//   - AVG makes a signed integer from a double, and so takes 2.5 to 2.
 
 // loss is the set of the numbers that come out wrong if they are converted from an expression's value.
 type loss uint8
@@ -103,7 +103,9 @@ func asNumber(e Expr, to sql.Type) Expr {
 	case *shared:
 		return &shared{e.operand, asNumber(e.body, to), e.mention}
 	case *Column:
-		if e.isAverage {
+		if e.isAverage && kindOf(to) != kindSigned {
+			return e
+		} else if e.isAverage {
 			return coerce(e, types.Float64)
 		} else if members := membersOf(e.Of); members != nil {
 			return backToMembers(e, members)

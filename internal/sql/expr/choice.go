@@ -173,7 +173,7 @@ func (b *Builder) Unify(all []Expr) ([]Expr, error) {
 		shown[i] = Shown(e)
 	}
 	t := b.commonType(shown)
-	if known := withoutNulls(shown); len(known) == 1 && len(all) > 1 && some(known, kind.hasMembers) {
+	if known := withoutNulls(shown); len(known) == 1 && len(all) > 1 && some(known, kind.hasMembers) && !slices.ContainsFunc(all, isPlaceholder) {
 		t = known[0].Type()
 	}
 	for i, e := range shown {

@@ -104,7 +104,7 @@ func (x value) moment(env *Env) reading {
 		return reading{Time: env.now().Truncate(day).Add(v.AsTimeDuration()), ok: true, timed: true}
 	}
 	text := x.spelled()
-	if x.isNumberInDocument() {
+	if x.isNumberInDocument() && !env.InTable { // a table may have kept such a date
 		return reading{}
 	} else if kindOf(x.t).isNumber() {
 		whole, _, _ := strings.Cut(text, ".")
@@ -263,7 +263,7 @@ func (x value) hasDate(env *Env) bool {
 func (x value) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
 	if v, isSpan := x.v.(types.Timespan); isSpan {
 		return v.AsTimeDuration(), true, false
-	} else if kindOf(x.t) == kindJSON && !strings.Contains(x.spelled(), ":") {
+	} else if kindOf(x.t) == kindJSON && !env.InTable && !strings.Contains(x.spelled(), ":") {
 		return 0, false, false
 	}
 	x, first, last := x.inMicroseconds()

@@ -413,6 +413,9 @@ func WithRoom(t sql.Type, madeFrom Expr) sql.Type {
 }
 
 func isPlaceholder(e Expr) bool {
+	if column, ok := e.(*Column); ok {
+		e = column.Of
+	}
 	p, ok := e.(*Param)
 	return ok && p.Placeholder != nil
 }

@@ -35,7 +35,7 @@ func IsUnchanged(e Expr, column sql.Type) bool {
 		functions = numberKeepers
 	}
 	return !Contains(e, func(e Expr) bool {
-		if kindOf(e.Type()) == kindFloat || scaleOf(e.Type()) == maxScale || slices.ContainsFunc(e.Children(), isBytes) || readsDocumentAsTime(e) {
+		if kindOf(e.Type()) == kindFloat || scaleOf(e.Type()) == maxScale || slices.ContainsFunc(e.Children(), isBytes) {
 			return true
 		}
 		switch e := e.(type) {
@@ -50,11 +50,6 @@ func IsUnchanged(e Expr, column sql.Type) bool {
 		}
 		return readsDocument || !isOperator(e)
 	})
-}
-
-// readsDocumentAsTime finds a conversion that used to take a document's number too.
-func readsDocumentAsTime(e Expr) bool {
-	return kindOf(e.Type()).isTemporal() && slices.ContainsFunc(e.Children(), isOfJSON)
 }
 
 // mayHaveChanged finds a pattern that may be beyond ASCII (see matches), and an escape that was also a wildcard.
