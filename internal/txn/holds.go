@@ -28,6 +28,9 @@ type Hold struct {
 // hurryLimit is how long awaited work may pass others. Procedures that loop could otherwise keep a row to themselves.
 const hurryLimit = 10 * time.Second
 
+// urgencyPoll is how often the holders of its rows inherit that right. Polling spares every other wait the bookkeeping.
+const urgencyPoll = 50 * time.Millisecond
+
 // Hold has AwaitHolds wait until its Release. While holds are being refused, it holds nothing and returns nil.
 func (m *Manager) Hold() *Hold {
 	h := m.holds
@@ -90,9 +93,17 @@ func (m *Manager) AwaitHolds(ctx context.Context) error {
 	calm := sync.OnceFunc(m.contention.Hurry(urgencies))
 	defer calm()
 	defer time.AfterFunc(hurryLimit, calm).Stop()
-	for _, hold := range held {
-		if err := m.awaitWhileOpen(ctx, hold.ended); err != nil {
-			return err
+	polls := time.Tick(urgencyPoll)
+	for len(held) > 0 {
+		select {
+		case <-polls:
+			m.contention.AdvanceUrgent()
+		case <-held[0].ended:
+			held = held[1:]
+		case <-m.db.Done():
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	return nil
@@ -123,12 +134,8 @@ func (m *Manager) AwaitHandover(ctx context.Context) error {
 	m.holds.mu.Lock()
 	resumed := m.holds.resumed
 	m.holds.mu.Unlock()
-	return m.awaitWhileOpen(ctx, resumed)
-}
-
-func (m *Manager) awaitWhileOpen(ctx context.Context, event <-chan struct{}) error {
 	select {
-	case <-event:
+	case <-resumed:
 	case <-m.db.Done():
 	case <-ctx.Done():
 		return ctx.Err()

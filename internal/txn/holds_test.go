@@ -67,3 +67,34 @@ func TestHoldsThatLoopDoNotKeepARowToThemselves(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveDoesNotWaitForTheBacklogBeforeTheHolderOfAHoldsRow(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const each = 100 * time.Millisecond
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range 100 {
+			clients.Go(func() { w.useRows(nil, each, "b") })
+			clients.Go(func() { w.useRows(nil, each, "c") })
+		}
+		synctest.Wait()
+		clients.Go(func() {
+			tx := w.Begin(Options{})
+			defer tx.Abort()
+			for _, key := range []string{"a", "b", "c"} {
+				w.get(tx, key, explicit)
+			}
+		})
+		synctest.Wait()
+		hold := w.Hold()
+		clients.Go(func() {
+			defer hold.Release()
+			w.useRows(hold, 0, "a")
+		})
+		synctest.Wait()
+		began := time.Now()
+		if err := w.AwaitHolds(w.Context()); err != nil || time.Since(began) > 4*each {
+			w.Errorf("the move waited for %v: %v", time.Since(began), err)
+		}
+	})
+}

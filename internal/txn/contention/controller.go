@@ -29,6 +29,9 @@ func (c *Controller) Hurry(urgencies []*lock.Urgency) (calm func()) {
 	return c.locks.Hurry(urgencies)
 }
 
+// AdvanceUrgent is lock.Table.AdvanceUrgent.
+func (c *Controller) AdvanceUrgent() { c.locks.AdvanceUrgent() }
+
 // Stats counts what a database's schedulers have done.
 type Stats struct {
 	HeldBack    uint64 // transactions that had to wait to be admitted

@@ -17,17 +17,38 @@ func (t *Table) Hurry(urgencies []*Urgency) (calm func()) {
 	for _, u := range urgencies {
 		u.raised.Add(1)
 	}
-	t.mu.Lock()
-	defer t.unlock()
-	for w := t.waiters.first; w != nil; w = w.later {
-		if w.behind == nil && !w.jumps && w.owner.urgency.Raised() { // it now waits for fewer, so there is no new cycle
-			w.jumps, w.entry.jumpers = true, append(w.entry.jumpers, w)
-			t.changed = append(t.changed, w.Span)
-		}
-	}
+	t.AdvanceUrgent()
 	return func() {
 		for _, u := range urgencies {
 			u.raised.Add(-1)
+		}
+	}
+}
+
+// AdvanceUrgent sends the urgent waiters to the front of their queues, and likewise those whom they are now waiting for.
+func (t *Table) AdvanceUrgent() {
+	t.mu.Lock()
+	defer t.unlock()
+	var urgent []*waiter
+	others := map[*Owner]*waiter{}
+	for w := t.waiters.first; w != nil; w = w.later {
+		if w.owner.urgency.Raised() {
+			urgent = append(urgent, w)
+		} else {
+			others[w.owner] = w
+		}
+	}
+	for ; len(urgent) > 0; urgent = urgent[1:] {
+		w := urgent[0]
+		if w.behind == nil && !w.jumps { // it now waits for fewer, so there is no new cycle
+			w.jumps, w.entry.jumpers = true, append(w.entry.jumpers, w)
+			t.changed = append(t.changed, w.Span)
+		}
+		for holder := range t.awaitedLocked(w) {
+			if next := others[holder]; next != nil {
+				urgent = append(urgent, next)
+				delete(others, holder)
+			}
 		}
 	}
 }
