@@ -6,4 +6,4 @@
 - **Fix.** Two rules. At a grant, the statement has a conflict if a commit under that lock has changed what it has itself read. And a grant can be undone, so whatever runs again after a conflict does so after `GET_LOCK` too. The locks of the undone run stay held until a function could tell. Only the release of an older lock is irreversible. So a procedure's transaction that takes a lock is now retried, and no longer gets 50002.
 - **Test.** `TestAQueryThatWaitsForALockReadsWhatItsLastHolderWrote` crosses kinds of lock, places in stored code, kinds of transaction, levels, earlier statements and nodes. Also `lastholder.txt`.
 - **Cost.** A query that calls a function or a lock, or is in a procedure's open transaction, records up to 64 reads. A statement that has read too early and cannot run again gets 1213.
-- **Wrong guesses.** Releasing the locks before running again is simpler, but sends the statement to the back of the queue and into the same conflict. An independent tester found three faults in the first version. Counting every commit starved queries on a busy table, so each commit now notes its locks. Keeping the locks through a wait for another inverted their order. And the scheduler was no longer told that such a transaction cannot be replayed.
+- **Wrong guesses.** Releasing the locks before running again is simpler, but sends the statement to the back of the queue and into the same conflict. An independent tester found four faults in the first version. Counting every commit starved queries on a busy table, so each commit now notes its locks. Keeping the locks through a wait for another inverted their order. A handler that releases a lock was skipped for a replay that then failed. And the scheduler was no longer told that such a transaction cannot be replayed.

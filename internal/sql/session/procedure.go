@@ -327,7 +327,8 @@ func (h *routineHost) CleanUp(failure error, handler func()) {
 	if !lostConflict || !run.Has(rerun.Irreversible|rerun.UsedLocks) || run.replaying || run.enclosed || !locks.HoldsOwnNamed() {
 		return
 	}
-	if run.retry.cures(run.fatal) || h.boundaries.retrier.cures(&h.boundaries.retrier.atStatement, failure) {
+	// A replay of earlier statements may fail, and it would then be too late for the handler.
+	if r := h.boundaries.retrier; run.retry.cures(run.fatal) || len(h.tx.log.requests) == 0 && r.cures(&r.atStatement, failure) {
 		return
 	}
 	h.tx.abort()
