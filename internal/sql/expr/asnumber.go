@@ -162,6 +162,8 @@ func asOperand(e Expr, letter rune) Expr {
 	switch {
 	case letter == 'n' && lossOf(e)&losesAll != 0:
 		return numeric(e)
+	case letter == 'd', letter == 't':
+		return forTime(e)
 	case letter == 'i' && !isBinaryString(e):
 		return asNumber(e, types.Int64)
 	}

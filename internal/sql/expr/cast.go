@@ -21,7 +21,7 @@ import (
 func coerce(e Expr, to sql.Type) *call {
 	f := coercion
 	if kindOf(to).isTemporal() && !kindOf(e.Type()).isTemporal() {
-		f = castToTime
+		f, e = castToTime, forTime(e)
 	} else if kindOf(to).isNumber() {
 		e = asNumber(e, to)
 	}

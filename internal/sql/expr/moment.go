@@ -303,6 +303,17 @@ func (x value) isNumberInDocument() bool {
 	return !isText
 }
 
+// forTime takes an operand that is read as a date or a TIME. MySQL reads the text of a choice among documents, and so takes its number for one.
+func forTime(e Expr) Expr {
+	_, isNullIf := e.(*shared)
+	if kindOf(e.Type()) != kindJSON || !isChoice(e) && !isNullIf {
+		return e
+	}
+	return apply(documentsText, stringType(sql.Collation_utf8mb4_bin, unbounded), e).printedAs("%s")
+}
+
+var documentsText = &Function{Name: "documents_text", Eval: func(a *Arguments) any { return a.at(0).spelled() }}
+
 // span is anySpan, with a warning and the nearest TIME if the value is not quite one.
 func (x value) span(env *Env) (time.Duration, bool) {
 	if n, isUnsigned := x.v.(uint64); isUnsigned && kindOf(x.t) == kindUnsigned { // whose sign MySQL overlooks here

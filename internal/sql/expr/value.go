@@ -247,7 +247,11 @@ func (x value) bits(env *Env) uint64 {
 	}
 	n, fits := n.clamp(64, !n.negative && k != kindDecimal && k != kindFloat)
 	if !fits && k == kindFloat && env != nil && !env.InTable {
-		env.warn(sqlerr.WrongValue.Number, "Truncated incorrect INTEGER value: '%.128s'", x.text())
+		code := sqlerr.WrongValue
+		if kindOf(x.t) == kindJSON {
+			code = errDocumentOutOfRange
+		}
+		env.warn(code.Number, "Truncated incorrect INTEGER value: '%.128s'", x.text())
 	}
 	return n.bits()
 }

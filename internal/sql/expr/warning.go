@@ -42,13 +42,14 @@ var (
 	errWrongForFunction   = sqlerr.Code{Number: 1411, State: "HY000"}
 	errTimeOverflow       = sqlerr.Code{Number: 1441, State: "22008"}
 	errCutByGroupConcat   = sqlerr.Code{Number: 1260, State: "HY000"}
+	errDocumentOutOfRange = sqlerr.Code{Number: 3155, State: "22003"}
 	errDocumentIsNoNumber = sqlerr.Code{Number: 3156, State: "22018"}
 	errBadLogarithm       = sqlerr.Code{Number: 3020, State: "2201E"}
 
 	// strictCodes are the warnings that fail a write in strict mode.
 	strictCodes = []sqlerr.Code{
 		sqlerr.DivisionByZero, sqlerr.WrongValue, errWrongForFunction, errTimeOverflow, errOutOfRange, errCutByGroupConcat, errMixedCollations,
-		errCannotConvert, errBadLogarithm, errDocumentIsNoNumber,
+		errCannotConvert, errBadLogarithm, errDocumentIsNoNumber, errDocumentOutOfRange,
 	}
 )
 
