@@ -9,3 +9,6 @@ With Azurite paused for 94% of the time, a running node made 60 commits in 170 s
 - **Test.** `server` TestAStartingNodeDoesNotSwampAStarvedStore.
 - **Wrong guess.** That starting over was the whole cause, since those limits add up to 150 s. Without it, the node still did not start.
 - **Cost.** An outage that begins during the test can delay the start by 30 s more.
+
+With the fix that node started in 23 s. With Azurite paused for 97.5% of the time it still had not after 170 s, while a running node made 23 commits. That was not traced.
+Each is one run on a busy machine, and the runs vary much: at 94%, a build that only had the first guess once started in 9 s.

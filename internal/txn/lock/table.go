@@ -113,7 +113,9 @@ func (c *claim) conflicts(h *hold) bool { return c.excludes(h) && !(h.retired &&
 
 func (c *claim) mayTake(h *hold) bool {
 	switch {
-	case c.Grip != Soft && c.leads(h), c.Preempts && h.preemptible():
+	case c.Grip != Soft && c.leads(h):
+		return true
+	case c.Preempts && h.preemptible():
 		return true
 	case h.grip == Firm, h.retired && len(h.entry.holds) > 1:
 		return false
