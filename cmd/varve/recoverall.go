@@ -31,12 +31,13 @@ func (r *recoveryRun) everything(ctx context.Context) (any, string, error) {
 	for _, omission := range plan.Omissions { // at once, since another run would not know
 		r.cmd.PrintErrln(omission)
 	}
-	if err := r.execute(ctx, plan.Settings); err != nil { // first, or a shorter retention would apply
+	refusals, err := r.execute(ctx, plan.Settings) // first, or a shorter retention would apply
+	if err != nil {
 		return nil, "", err
 	}
 	recovered, lines, failures := r.beginAll(ctx, plan.Databases, plan.Own)
 	lines = append(slices.DeleteFunc(lines, func(line string) bool { return line == "" }), fmt.Sprintf("%d new accounts are ready", plan.Made))
-	for _, lack := range plan.Lacks {
+	for _, lack := range append(plan.Lacks, refusals...) {
 		failures = append(failures, errors.New(lack))
 	}
 	result, text, err := r.conclude(recovered, strings.Join(lines, "\n"), append(failures, r.await(ctx, recovered...))...)
@@ -68,18 +69,23 @@ func (r *recoveryRun) beginAll(ctx context.Context, databases []backup.Entry, ow
 	return slices.DeleteFunc(recovered, func(row map[string]string) bool { return row == nil }), lines, failures
 }
 
-func (r *recoveryRun) execute(ctx context.Context, statements []string) error {
+// execute goes on after a statement whose value is refused, which no other run would cure.
+func (r *recoveryRun) execute(ctx context.Context, statements []string) (refusals []string, _ error) {
 	settings := maps.Clone(stockSettings)
 	settings["sql_mode"] = "''" // in which the statements are quoted
 	pool, err := r.admin.connect(settings)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer pool.Close()
 	for _, statement := range statements {
-		if _, err := pool.ExecContext(ctx, statement); err != nil {
-			return fmt.Errorf("%s: %v", statement, classify(err))
+		if _, err := pool.ExecContext(ctx, statement); err == nil {
+			continue
+		} else if failure := classify(err); failure.status == exitUnavailable || !strings.HasPrefix(statement, "SET") {
+			return nil, fmt.Errorf("%s: %v", statement, failure)
+		} else {
+			refusals = append(refusals, fmt.Sprintf("%s: %v", statement, failure))
 		}
 	}
-	return nil
+	return refusals, nil
 }

@@ -51,7 +51,9 @@ func (g Global) AddTo(ctx *sql.Context, change system.GlobalsChange) error {
 		return err
 	}
 	converted, err := v.SetValue(ctx, spelledOut(ctx, g.Name, g.Value), true) // which sets nothing
-	if err == nil {
+	if err == nil && converted.Val == nil {                                   // which has no text to be stored as
+		err = sql.ErrInvalidSystemVariableValue.New(g.Name, "NULL")
+	} else if err == nil {
 		err = CheckSystem(g.Name, converted.Val)
 	}
 	if err != nil {
