@@ -19,7 +19,7 @@ type memoryAccount struct {
 
 	// The Account has been told that these outlast the statement.
 	txnBytes      int64 // of the open transaction
-	oldValueBytes int64 // of what its variables were before it, which a replay starts from
+	remainsBytes  int64 // of what its variables were before it, which a replay starts from, and of the last warnings
 	preparedBytes int64 // of statements that were prepared through the protocol
 }
 
@@ -91,11 +91,19 @@ func (s *Session) FinishStatement() {
 		s.timed.shared.ApplyOpts(sql.WithQuery(""))
 	}
 	s.memory.keepTransaction(s.tx.heldBytes())
-	s.memory.Keep(s.tx.log.variableBytes - s.memory.oldValueBytes)
-	s.memory.oldValueBytes = s.tx.log.variableBytes
+	const warningBytes = 256
+	remains := s.tx.log.variableBytes + warningBytes*int64(s.state.WarningCount())
+	s.memory.Keep(remains - s.memory.remainsBytes)
+	s.memory.remainsBytes = remains
 	s.parser.FinishStatement()
 	s.memory.FinishStatement()
 	s.dropReply()
+}
+
+// NoteMessage counts a client's message until FinishStatement, since small ones are in no budget.
+func (s *Session) NoteMessage(bytes int) {
+	const copies = 4 // on its way to a row
+	s.memory.NoteUnasked(copies * int64(bytes))
 }
 
 // Hold implements storage.Session.

@@ -56,7 +56,7 @@ func (e *Engine) Thin(excessBytes int64) { e.workMemory.Thin(excessBytes, e.work
 // ShedHolders evicts the largest session by the estimates, or some of a crowd. It reports false if they blame nobody.
 func (e *Engine) ShedHolders() bool {
 	work := e.workMemory
-	return work.Shed() || e.replyMemory.Shed() || work.Thin(work.Bytes()/8, work.Bytes()/2)
+	return work.Shed() || e.replyMemory.Shed() || work.Thin(work.Bytes()/8, work.Bytes())
 }
 
 // DropCaches frees the schemas that databases and plans keep. It reports false if it has lately done so, and that has not helped.

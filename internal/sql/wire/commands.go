@@ -90,6 +90,7 @@ func (c *client) runCommand() error {
 	if err != nil {
 		return err
 	}
+	c.session.Load().NoteMessage(len(message))
 	return cmd.run(c, message[1:])
 }
 

@@ -231,8 +231,8 @@ func TestGTIDSetsAreLimited(t *testing.T) {
 func TestAShortageThatIdleSessionsCausedSparesANeighboursStatement(t *testing.T) {
 	r := newRig(t, wire.Config{})
 	root := r.dial("root@/d").must("create user neighbour", "do get_lock('gate', 0)", "grant all on d.* to neighbour")
-	for range 400 {
-		r.dialRaw().mustRun("set @a = repeat('a', 400000)")
+	for range 600 {
+		r.dialRaw().mustRun("set @a = repeat('a', 480000)")
 	}
 	neighbour, answer := r.dial("neighbour@/d"), make(chan string, 1)
 	go func() { answer <- neighbour.run("select get_lock('gate', 600)") }()
@@ -244,5 +244,5 @@ func TestAShortageThatIdleSessionsCausedSparesANeighboursStatement(t *testing.T)
 	if got := <-answer; got != "(1)" {
 		t.Fatalf("the neighbour got %s", got)
 	}
-	eventually(t, "some of the crowd have gone", func() bool { return r.server.Connections() < 400 })
+	eventually(t, "some of the crowd have gone", func() bool { return r.server.Connections() < 600 })
 }

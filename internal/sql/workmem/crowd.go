@@ -7,8 +7,19 @@ import (
 
 // What a session has without asking is little, but thousands of them can fill a node. They may while the node has room.
 
-// connectionBytes is about what a session costs that keeps nothing: its state, its buffers and its stack.
-const connectionBytes = 32 << 10
+const (
+	// connectionBytes is about what a session costs that keeps nothing: its state, its buffers and its stack.
+	connectionBytes = 32 << 10
+	// An ordinary pool is large and idle. So connections themselves count only beyond connectionBudgets times the budget, which is much of the node.
+	connectionBudgets = 3
+)
+
+// NoteUnasked says that the statement has at least so many bytes. It never waits.
+func (a *Account) NoteUnasked(bytes int64) {
+	if bytes = min(bytes, freeBytes); bytes > a.unasked.Load()+connectionBytes { // in steps, as a store is dear
+		a.unasked.Store(bytes)
+	}
+}
 
 // member is an account at one moment.
 type member struct {
@@ -31,10 +42,10 @@ func (p *Pool) chooseVictims(excessBytes, mostBytes int64) map[*Account]bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var crowd []member
-	var all int64
+	all := max(0, connectionBytes*int64(len(p.members))-connectionBudgets*p.bytes)
 	for a := range p.members {
-		bytes := connectionBytes + a.unasked.Load()
-		crowd, all = append(crowd, member{Account: a, bytes: bytes}), all+bytes
+		bytes := a.unasked.Load()
+		crowd, all = append(crowd, member{Account: a, bytes: connectionBytes + bytes}), all+bytes
 	}
 	if all <= mostBytes {
 		return nil

@@ -2,9 +2,9 @@
 // what their statements sort, hash, compute and return, and for what they keep
 // between statements, such as writes and variables.
 //
-// A session that finds no room waits. If none comes, the largest session of the tenant that has the
+// A session that finds no room waits. If none comes, the session that has the
 // most is made to give it up, so one tenant's runaway query fails, and not the
-// next small one that happens to ask.
+// next small one that happens to ask. If all are small, one of the largest tenant's pays.
 //
 // This is admission control by estimates, since Go cannot say which goroutine owns which memory.
 // A session uses its first 512 KiB without asking, so most statements touch nothing that is shared. crowd.go bounds the total of that.
@@ -99,12 +99,12 @@ func (p *Pool) stuck(seen *progress) bool {
 	return time.Since(p.lastReleased) >= holderTimeout || time.Since(seen.at) >= queueTimeout
 }
 
-// evictLargest returns the largest tenant's largest account that has at least so many bytes, and
+// evictLargest returns the account that is to pay, of those that have at least so many bytes, and
 // evicts it unless it is spared, in which case it is to give up by itself.
 func (p *Pool) evictLargest(least int64, spared *Account) (largest *Account) {
 	p.mu.Lock()
 	for a := range p.accounts {
-		if a.Charged() >= least && (largest == nil || cmp.Or(p.charged.compare(a.tenant, largest.tenant), cmp.Compare(a.Charged(), largest.Charged())) > 0) {
+		if a.Charged() >= least && (largest == nil || p.paysBeforeLocked(a, largest)) {
 			largest = a
 		}
 	}
@@ -121,6 +121,16 @@ func (p *Pool) evictLargest(least int64, spared *Account) (largest *Account) {
 		largest.evict(!evicted.IsZero())
 	}
 	return largest
+}
+
+// paysBeforeLocked blames a tenant's crowd only if no one session explains the shortage. Otherwise a
+// runaway query would evict a neighbour's sessions one by one, until it had as much as they.
+func (p *Pool) paysBeforeLocked(a, b *Account) bool {
+	bySize := cmp.Compare(a.Charged(), b.Charged())
+	if max(a.Charged(), b.Charged()) >= p.bytes/smallPart {
+		return bySize > 0
+	}
+	return cmp.Or(p.charged.compare(a.tenant, b.tenant), bySize) > 0
 }
 
 func (p *Pool) forgetEviction(a *Account) {
@@ -270,9 +280,7 @@ func (a *Account) giveBack(bytes int64) {
 
 func (a *Account) coverIf(acquire func(bytes int64) error) error {
 	p, need, charged := a.pool, a.need(), a.charged.Load()
-	if unasked := freeBytes + min(need, 0); unasked > a.unasked.Load()+connectionBytes { // in steps, as a store is dear
-		a.unasked.Store(unasked)
-	}
+	a.NoteUnasked(freeBytes + need)
 	if need <= charged {
 		return nil
 	} else if need > p.bytes {

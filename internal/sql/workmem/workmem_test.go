@@ -222,10 +222,52 @@ func TestWhatSessionsHaveWithoutAskingHasATotal(t *testing.T) {
 	for _, step := range []struct {
 		excess, most int64
 		evicted      int32
-	}{{50 * mib, 300 * mib, 0}, {50 * mib, 100 * mib, 200}, {500 * mib, 100 * mib, 603}} {
+	}{{50 * mib, 300 * mib, 0}, {50 * mib, 100 * mib, 200}, {500 * mib, 100 * mib, 502}} {
 		pool.Thin(step.excess, step.most)
 		if ofCrowd.Load() != step.evicted || ofNeighbour.Load() > 0 {
 			t.Errorf("%+v: the crowd has lost %d sessions, and the neighbour %d", step, ofCrowd.Load(), ofNeighbour.Load())
 		}
+	}
+}
+
+func TestOnlyAFloodOfBareConnectionsIsThinned(t *testing.T) {
+	for connections, want := range map[int]bool{3000: false, 5000: true} {
+		pool := workmem.NewPool(25 * mib)
+		for range connections {
+			keeper(t.Context(), pool, workmem.Tenant{User: "app"}, 0, new(atomic.Int32))
+		}
+		if got := pool.Thin(50*mib, pool.Bytes()); got != want {
+			t.Errorf("with %d connections, got %v", connections, got)
+		}
+	}
+}
+
+func TestARunawayPaysThoughANeighboursSessionsHaveMoreInAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := workmem.NewPool(100 * mib)
+		var evictions atomic.Int32
+		for range 80 {
+			keeper(t.Context(), pool, workmem.Tenant{User: "app"}, 3*mib/2, &evictions)
+		}
+		runaway := pool.NewAccount(nil)
+		runaway.WorkFor(workmem.Tenant{User: "analyst"})
+		for runaway.Hold(t.Context(), mib) == nil {
+		}
+		if evictions.Load() > 0 {
+			t.Errorf("it had %d sessions evicted", evictions.Load())
+		}
+	})
+}
+
+func TestRunningStatementsCountTowardsACrowdUntilTheyFinish(t *testing.T) {
+	pool := workmem.NewPool(25 * mib)
+	for range 200 {
+		var a *workmem.Account
+		a = pool.NewAccount(func(bool) { a.FinishStatement() })
+		a.WorkFor(workmem.Tenant{User: "app"})
+		a.NoteUnasked(mib / 4)
+	}
+	if first, second := pool.Thin(50*mib, 25*mib), pool.Thin(50*mib, 30*mib); !first || second {
+		t.Errorf("thinned: %v, and then %v", first, second)
 	}
 }
