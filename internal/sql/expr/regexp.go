@@ -38,13 +38,13 @@ func (c *call) errMatchType() error {
 	return sqlerr.WrongArguments.New("Incorrect arguments to %s", c.name())
 }
 
-// withMatchType refuses a constant that is no match type, even if another argument is NULL.
+// withMatchType has a call fail on a constant that is no match type, even if another argument is NULL.
+// It fails only once it is evaluated, since at PREPARE a placeholder has a stand-in for its value.
 func withMatchType(at int, result Result) Result {
 	return Result{result.description, func(d *draft) sql.Type {
-		if at < len(d.args) && !d.b.InTable && !Contains(d.args[at], isPlaceholder) { // which has no value at PREPARE
+		if at < len(d.args) && !d.b.InTable {
 			if flags, known := d.b.fold(d.args[at]); known && !isMatchType(flags.text()) {
-				d.err = d.errMatchType()
-				return nil
+				d.f = &Function{Name: d.f.Name, Traits: d.f.Traits | TakesNull | MayBeNull, Eval: func(a *Arguments) any { return a.Fail(a.call.errMatchType()) }}
 			}
 		}
 		return result.settle(d)
