@@ -88,7 +88,9 @@ func (f lockFunction) call(a *expr.Arguments) any {
 	}
 	args.spelling = strings.Clone(args.spelling) // it may have been cut from a long string
 	name := l.nameIn(database, lockclaim.Fold(args.spelling))
-	if f.name != "get_lock" || l.named.Times(name) == 0 {
+	if f.name != "get_lock" {
+		l.recordOther()
+	} else if l.named.Times(name) == 0 {
 		l.releaseSpare()
 	}
 	v, err := f.eval(l, ctx, name, args)

@@ -105,6 +105,8 @@ type Set struct {
 	grants  Mark
 	granted []grant
 	spare   []namedlock.Name
+	// afterGrant and afterOther follow the request's last grant, and its last call of another function. Both start at zero.
+	afterGrant, afterOther Mark
 
 	lastScope    lockclaim.Scope
 	scopeVersion system.Version // of the accounts

@@ -25,7 +25,19 @@ func (l *Set) Grants() Mark { return l.grants }
 func (l *Set) recordGrant(name namedlock.Name) {
 	l.granted = append(l.granted, grant{name, l.grants})
 	l.grants++
+	l.afterGrant = l.grants
 }
+
+// recordOther comes before a call of any function but GET_LOCK.
+func (l *Set) recordOther() {
+	l.releaseSpare()
+	l.grants++
+	l.afterOther = l.grants
+}
+
+// WouldWaitAgain reports whether work that ran again from a point would lose its spare locks. It would then queue
+// for them while it held rows, which its application may never do, and so could bring others into a deadlock.
+func (l *Set) WouldWaitAgain(since Mark) bool { return l.afterGrant > since && l.afterOther > since }
 
 // lastGrant returns the index of a lock's latest grant, or -1.
 func (l *Set) lastGrant(name namedlock.Name) int {
@@ -47,7 +59,7 @@ func (l *Set) UndoGrants(since Mark) {
 // EndRequest follows each request.
 func (l *Set) EndRequest() {
 	l.releaseSpare()
-	l.granted = nil
+	l.granted, l.afterGrant, l.afterOther = nil, 0, 0
 }
 
 func (l *Set) releaseSpare() {

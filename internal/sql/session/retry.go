@@ -121,15 +121,15 @@ func (r *retrier) decide(from *retryPoint, err error) rerun.Action {
 		facts.Failure, facts.InTransaction, facts.SessionEnded = r.tx.failureOf(err), from.bound, r.process.Context().Err() != nil
 	case !isConflict(err):
 	case from.scope == ofProcedure: // an effect since it began would have ended it
-		facts.Failure, facts.Effects, facts.MustTell = rerun.Conflict, 0, r.mustTell(err)
+		facts.Failure, facts.Effects, facts.MustTell = rerun.Conflict, 0, r.mustTell(from, err)
 	default:
-		facts.Failure, facts.Unlogged, facts.MustTell = rerun.Conflict, r.tx.log.lost, r.mustTell(err)
+		facts.Failure, facts.Unlogged, facts.MustTell = rerun.Conflict, r.tx.log.lost, r.mustTell(from, err)
 	}
 	return rerun.Decide(facts)
 }
 
 // mustTell reports whether a conflict must reach the client, though a replay might cure it.
-func (r *retrier) mustTell(conflict error) bool {
+func (r *retrier) mustTell(from *retryPoint, conflict error) bool {
 	log, main, cause := &r.tx.log, r.tx.main, sqlerr.Cause(conflict)
 	deadlocked, gaveWay := errors.Is(cause, txn.ErrDeadlock), errors.Is(cause, txn.ErrGaveWay)
 	switch {
@@ -138,6 +138,8 @@ func (r *retrier) mustTell(conflict error) bool {
 		// winner, whose client may well be waiting for this one to fail. After a restart, though, some locks are ours.
 		return true
 	case gaveWay && len(log.requests) > 0: // it has lost a FOR UPDATE lock, which it may be using as a mutex
+		return true
+	case r.locks.WouldWaitAgain(from.grants) && !errors.Is(cause, errMissedCommit):
 		return true
 	case main == nil:
 		return false
