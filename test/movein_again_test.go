@@ -147,3 +147,29 @@ func TestMovingInFlushesNoTableBesideALongQuery(t *testing.T) {
 	m.cutOver(0, "t copied again")
 	m.expectEqual()
 }
+
+// The slow store keeps the importer between its snapshot and its first read, and the open handler keeps the flush waiting.
+func TestMovingInKeepsItsSnapshotThroughAnothersFlush(t *testing.T) {
+	t.Parallel()
+	node := clustertest.StartNode(t, clustertest.Start(t, "--latency", "300ms"), "node").MySQL
+	m := newMoving(t, startOldMySQL(t), node, "shop")
+	m.inSession("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+	importer := m.start("--follow").untilItSays(readyForCutover)
+	unlocks := func() string { return rowsInOrder(t, m.source, "SHOW GLOBAL STATUS LIKE 'Com_unlock_tables'")[0][1] }
+	earlier := unlocks()
+	m.inSession("ALTER TABLE t ADD id SERIAL")
+	importer.until("it has its snapshot", func() bool { return unlocks() != earlier })
+	long, err := m.source.Conn(t.Context())
+	must(t, err)
+	defer long.Close()
+	_, err = long.ExecContext(t.Context(), "HANDLER t OPEN")
+	must(t, err)
+	if _, err := m.old.Exec("SET lock_wait_timeout = 6; FLUSH LOCAL TABLES"); err == nil {
+		t.Fatal("the flush has not waited")
+	}
+	_, err = long.ExecContext(t.Context(), "HANDLER t CLOSE")
+	must(t, err)
+	if strings.Contains(importer.untilItSays(readyForCutover).output(), "to let DDL") {
+		t.Error("the importer has taken the flush for DDL")
+	}
+}

@@ -98,7 +98,7 @@ func TestOracleClientsDumpAndReload(t *testing.T) {
 func TestOracleClientsDumpKeepsTheStringsOfExpressionsInEveryServer(t *testing.T) {
 	c := startOracleTools(t)
 	const probe = "USE shop; INSERT INTO t (s) VALUES ('xjpg'); SELECT * FROM t; DELETE FROM t"
-	want := c.oracleAsRoot(`CREATE DATABASE shop COLLATE utf8mb4_general_ci; CREATE TABLE shop.t (s TEXT, city TEXT DEFAULT ('Köln''s'),
+	want := c.oracleAsRoot(`CREATE DATABASE shop COLLATE utf8mb4_general_ci; CREATE TABLE shop.t (s TEXT, b BLOB DEFAULT ('é'), city TEXT DEFAULT ('Köln''s'),
 		price TEXT AS (UPPER(CONCAT(s, ' €\n'))) STORED, photo BOOL AS (s REGEXP '\\.jpg$') STORED, CHECK (city = 'Köln''s'));`+probe, "mysql")
 	dump := c.oracleAsRoot("", "mysqldump", "--no-tablespaces", "--databases", "shop")
 	for _, into := range []tools{c, toolsAt(t, startOldMariaDB(t).address), toolsAt(t, startOldMySQL(t).address)} {
@@ -106,5 +106,9 @@ func TestOracleClientsDumpKeepsTheStringsOfExpressionsInEveryServer(t *testing.T
 		if got := into.mariadb(probe, "mariadb", "--default-character-set=utf8mb4"); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
+	}
+	c.mariadb(c.oracleAsRoot("", "mysqldump", "--no-tablespaces", "--default-character-set=latin1", "--databases", "shop"), "mariadb")
+	if got := c.oracleAsRoot(probe, "mysql"); got != want {
+		t.Errorf("from a dump in latin1, got %s, want %s", got, want)
 	}
 }

@@ -291,6 +291,7 @@ func (e *edit) asSent(c *catalog.Column, ast sqlparser.Expr) sqlparser.Expr {
 		}
 	case *sqlparser.ParenExpr:
 		if text, _ := e.expression(inDefault, c.Name, ast); !variable.IsASCII(text) {
+			text = print(ast, strings.Clone) // in which the strings that name utf8mb4 still do
 			return &sqlparser.ParenExpr{Expr: must(bind.ParseExpression(parse.InCharacterSet(text, "latin1", variable.EncodeLatin1)))}
 		}
 	}
