@@ -173,3 +173,20 @@ func TestMovingInKeepsItsSnapshotThroughAnothersFlush(t *testing.T) {
 		t.Error("the importer has taken the flush for DDL")
 	}
 }
+
+func TestMovingInNeitherRestartsNorDeadlocksItsFirstCopyBesideALock(t *testing.T) {
+	t.Parallel()
+	node := clustertest.StartNode(t, clustertest.Start(t, "--latency", "300ms"), "node").MySQL
+	m := newMoving(t, startOldMariaDB(t), node, "shop")
+	m.inSession("CREATE TABLE jobs (id INT); CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT seq FROM seq_1_to_100001; ANALYZE TABLE t")
+	unlocks := func() string { return rowsInOrder(t, m.source, "SHOW GLOBAL STATUS LIKE 'Com_unlock_tables'")[0][1] }
+	earlier := unlocks()
+	importer := m.start("--follow").until("it has its snapshot", func() bool { return unlocks() != earlier })
+	importer.until("it is copying", func() bool {
+		return m.status().Position.File != "" || m.target.QueryRow("SELECT 1 FROM information_schema.VARVE_JOBS WHERE KIND = 'import'").Scan(new(int)) == nil
+	})
+	m.inSession("SET lock_wait_timeout = 200; LOCK TABLES jobs WRITE; UNLOCK TABLES")
+	if strings.Contains(importer.untilItSays(readyForCutover).output(), "to let DDL") {
+		t.Error("the first copy has begun anew")
+	}
+}

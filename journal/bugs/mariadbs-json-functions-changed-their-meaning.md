@@ -5,4 +5,4 @@
 - **Cause.** MariaDB's functions take and give text, and MySQL's documents. The definitions keep their words.
 - **Fix.** A dry run, a copy, a cutover and the import of a dump name each definition that calls one, except `JSON_VALID`, and refuse it without `--accept-mysql-json`.
 - **Test.** `TestMovingInNamesMariaDBsJSONFunctions` and `TestMariaDBsJSONFunctionsAreImportedOnlyIfAccepted`.
-- **Cost.** Harmless uses need the flag too. A dump is known as MariaDB's only by its comment `Server version`.
+- **Cost.** Harmless uses need the flag too. A dump is known as MariaDB's only by its comment `Server version`, or by a JSON column.

@@ -220,6 +220,7 @@ func (sc *script) statement(at Place, text string) (s statement, err error) {
 	if s.kind, err = sc.classify(&s, ts); err == nil && s.kind >= definition {
 		sc.filling, sc.uncommitted = "", Place{}
 		sc.hasContent = sc.hasContent || s.kind != databaseOptions
+		sc.fromMariaDB = sc.fromMariaDB || strings.Contains(text, " CHECK (json_valid(`") // as only MariaDB shows a JSON column
 		if changed := CheckMariaDBsJSON(ts); changed != nil && sc.fromMariaDB && !sc.acceptsMySQLsJSON {
 			return s, &BadInput{at, changed}
 		}

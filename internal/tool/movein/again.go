@@ -162,7 +162,7 @@ func (f *follower) copyAgain(ctx context.Context) (err error) {
 	defer func() { err = s.close(err) }()
 	theirs, err := f.definitions(ctx, f.source)
 	if err == nil {
-		err = f.takeSnapshot(ctx, s, theirs, f.onlyAstray(theirs), lockGently)
+		err = f.takeSnapshot(ctx, s, theirs, f.onlyAstray(theirs), true)
 	}
 	if err != nil {
 		return ofSource(err)

@@ -46,7 +46,7 @@ func (m *Move) copyAll(ctx context.Context) (_ inbound.Position, err error) {
 	if err != nil || len(problems) > 0 {
 		return s.position, cmp.Or[error](err, &problems)
 	}
-	if err := m.takeSnapshot(ctx, s, objects, objects, lockServer); err != nil {
+	if err := m.takeSnapshot(ctx, s, objects, objects, false); err != nil {
 		return s.position, ofSource(err)
 	}
 	left, err := m.source.tables(ctx)

@@ -16,11 +16,11 @@ import (
 // A snapshot's locks must not stop the source, which is in use.
 
 // lockServer is for the first copy, whose moment the operator has chosen. Beside a long query, it blocks that query's tables until it ends.
-func lockServer(ctx context.Context, conn *sql.Conn, _ []object) error {
+func lockServer(ctx context.Context, conn *sql.Conn) error {
 	return execute(ctx, conn, "FLUSH LOCAL TABLES WITH READ LOCK")
 }
 
-// lockGently is for a copy that begins by itself. It locks only the tables. An account that may not do so waits until no long query runs.
+// lockGently is for a copy that begins by itself. Beside a long query it locks only the tables, which steady writers can keep it from.
 func lockGently(ctx context.Context, conn *sql.Conn, toCopy []object) error {
 	const databaseDenied = 1044
 	var locks []string
@@ -31,12 +31,14 @@ func lockGently(ctx context.Context, conn *sql.Conn, toCopy []object) error {
 	}
 	if locks == nil {
 		return nil
+	}
+	longQuery := checkNoLongQuery(ctx, conn)
+	if longQuery == nil {
+		return lockServer(ctx, conn)
 	} else if err := execute(ctx, conn, "LOCK TABLES "+strings.Join(locks, ", ")); importer.CodeOf(err) != databaseDenied {
 		return err
-	} else if err := checkNoLongQuery(ctx, conn); err != nil {
-		return err
 	}
-	return lockServer(ctx, conn, toCopy)
+	return longQuery
 }
 
 // checkNoLongQuery fails if some table is in use throughout a second.
@@ -55,6 +57,27 @@ func checkNoLongQuery(ctx context.Context, conn *sql.Conn) error {
 		err = cmp.Or(err, clock.Sleep(ctx, pause))
 	}
 	return err
+}
+
+// holdOffDDL lets writes go on. DDL waits for the first copy, and its readers must not wait behind that, so they take the locks too.
+func (m *Move) holdOffDDL(s *snapshot, toCopy []object, unattended bool) error {
+	locker, watcher, readers := s.all[0], s.all[1], s.all[2:]
+	var reads []string
+	for _, o := range toCopy {
+		if o.kind == "TABLE" {
+			reads = append(reads, "DO (SELECT 1 FROM "+importer.QuoteName(o.name)+" LIMIT 0)")
+		}
+	}
+	err := execute(s.ctx, locker, append([]string{"UNLOCK TABLES", "BEGIN"}, reads...)...)
+	if unattended {
+		go s.giveWay(watcher, locker, reads)
+	}
+	if unattended || err != nil {
+		return err
+	}
+	return m.inParallel(s.ctx, len(readers), func(ctx context.Context, i int) error {
+		return execute(ctx, readers[i], slices.Concat([]string{"SET lock_wait_timeout = 2"}, reads, []string{"SET lock_wait_timeout = DEFAULT"})...)
+	})
 }
 
 // giveWay ends the snapshot once DDL is waiting for one of the locker's tables. The application waits behind
@@ -80,9 +103,11 @@ func checkUnawaited(ctx context.Context, watcher, locker *sql.Conn, read string)
 			return err
 		}
 		began := time.Now()
-		if err := execute(ctx, locker, read); err != nil && importer.CodeOf(err) != lockTimeout {
+		err := locker.PingContext(ctx)
+		roundTrip := time.Since(began)
+		if err = cmp.Or(err, execute(ctx, locker, read)); err != nil && importer.CodeOf(err) != lockTimeout {
 			return err
-		} else if time.Since(began) > noWait {
+		} else if time.Since(began) > 2*roundTrip+noWait {
 			return nil
 		}
 	}

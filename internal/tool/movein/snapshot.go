@@ -15,7 +15,7 @@ import (
 type snapshot struct {
 	ctx      context.Context // of its queries, to cancel one of which would end its connection
 	cancel   context.CancelCauseFunc
-	all      []*sql.Conn
+	all      []*sql.Conn // the locker, its watcher, and the readers
 	idle     chan *sql.Conn
 	followed bool             // by the log
 	position inbound.Position // zero unless it is followed
@@ -50,7 +50,7 @@ func execute(ctx context.Context, conn *sql.Conn, statements ...string) (err err
 }
 
 // takeSnapshot stops the source's commits only while the transactions begin. It fails unless the objects are still as given.
-func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []object, stopWrites func(context.Context, *sql.Conn, []object) error) error {
+func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []object, unattended bool) error {
 	s.idle = make(chan *sql.Conn, m.Connections)
 	for range m.Connections + 2 {
 		conn, err := m.source.raw.Conn(ctx)
@@ -59,11 +59,17 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []
 		}
 		s.all = append(s.all, conn)
 	}
-	locker, watcher, readers := s.all[0], s.all[1], s.all[2:]
-	if err := cmp.Or(execute(ctx, locker, "SET lock_wait_timeout = 2"), stopWrites(ctx, locker, toCopy)); err != nil {
+	locker, readers := s.all[0], s.all[2:]
+	err := execute(ctx, locker, "SET lock_wait_timeout = 2")
+	if unattended {
+		err = cmp.Or(err, lockGently(ctx, locker, toCopy))
+	} else {
+		err = cmp.Or(err, lockServer(ctx, locker))
+	}
+	if err != nil {
 		return err
 	}
-	err := m.inParallel(ctx, len(readers), func(ctx context.Context, i int) error {
+	err = m.inParallel(ctx, len(readers), func(ctx context.Context, i int) error {
 		s.idle <- readers[i]
 		return execute(ctx, readers[i], "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY")
 	})
@@ -73,16 +79,9 @@ func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects, toCopy []
 	if err != nil {
 		return err
 	}
-	var reads []string
-	for _, o := range toCopy {
-		if o.kind == "TABLE" { // from here on DDL has to wait
-			reads = append(reads, "DO (SELECT 1 FROM "+importer.QuoteName(o.name)+" LIMIT 0)")
-		}
-	}
-	if err := execute(ctx, locker, append([]string{"UNLOCK TABLES", "BEGIN"}, reads...)...); err != nil && !isOfSchemaChange(err) {
+	if err := m.holdOffDDL(s, toCopy, unattended); err != nil && !isOfSchemaChange(err) {
 		return err
 	}
-	go s.giveWay(watcher, locker, reads)
 	if now, err := m.definitions(ctx, m.source); err != nil {
 		return err
 	} else if !sameDefinitions(objects, now) {
