@@ -132,7 +132,9 @@ func TestQueryWhoseFunctionNeedsTheOwnerGoesThereBeforeItSendsRows(t *testing.T)
 		"create function locked() returns int return is_used_lock('job')",
 		"create function listed() returns int return (select count(*) from information_schema.tables where table_schema = 'd')")
 	for _, function := range []string{"locked()", "listed()"} {
-		r.reader("c").must("select body, if(id = 900, " + function + ", 0) from job")
+		if got := r.reader("c").run("select body, if(id = 900, " + function + ", 0) from job"); strings.Count(got, "(") != 900 {
+			t.Errorf("with %s, got %.60s", function, got)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // if the keys are the same there.
 
 // ErrLockedRowChanged is an ErrConflict which means that a read-only transaction has locked a key that is newer than its snapshot.
-var ErrLockedRowChanged = fmt.Errorf("%w: a row to be locked, or the schema, has changed since this READ ONLY transaction's snapshot", ErrConflict)
+var ErrLockedRowChanged = fmt.Errorf("%w: a row to be locked, or its table, has changed since this READ ONLY transaction's snapshot", ErrConflict)
 
 // AllowWrites makes a read-only transaction an ordinary one.
 func (t *Txn) AllowWrites(ctx context.Context) error { return t.promote(ctx, false, false) }
@@ -52,11 +52,17 @@ func (t *Txn) promote(ctx context.Context, onlyShares, keepSnapshot bool) error 
 
 // checkShared follows the grant of a lock to a transaction that only shares, and whose snapshot cannot move.
 func (t *Txn) checkShared(span kv.Span) error {
-	changed := func(span kv.Span) bool {
-		return t.m.recent.lastChange(shownRead{span: span, anyWrite: true}, t.snap.Seq(), t.m.recent.load().last) != 0
-	}
-	if schema := t.m.schema.Load(); changed(span) || schema != nil && changed(schema.span) { // by which the keys were found
+	if t.m.recent.lastChange(shownRead{span: span, anyWrite: true}, t.snap.Seq(), t.m.recent.load().last) != 0 {
 		return ErrLockedRowChanged
 	}
 	return nil
+}
+
+// CheckWayToLocks takes a key that has been read to find those which are to be locked, such as their table's description.
+// It fails a transaction that only shares, if that key has changed. Any other has its whole read set checked at each lock.
+func (t *Txn) CheckWayToLocks(key []byte) error {
+	if !t.onlyShares {
+		return nil
+	}
+	return t.checkShared(kv.Point(key))
 }

@@ -242,7 +242,14 @@ func lockError(err error, table string) error {
 
 // UseTable implements storage.Session.
 func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Claim) error {
-	if st := s.run.statement; c.Mode == tablelock.Write && (s.vars.Temporary != nil || st.Kind == parse.Define) && st.Is(parse.Writes|parse.Calls|parse.Locks) { // and not only a view's FOR UPDATE
+	st := s.run.statement
+	if c.Mode == tablelock.ForUpdate {
+		c.Mode = tablelock.Read // if it is only a view's
+		if st.Is(parse.Writes | parse.Calls | parse.Locks) {
+			c.Mode = tablelock.Write
+		}
+	}
+	if c.Mode == tablelock.Write && (s.vars.Temporary != nil || st.Kind == parse.Define) {
 		_, action := s.tx.mode.On(txnmode.Write)
 		if err := cmp.Or(s.tx.admit(action), s.tx.refuseWrite(d)); err != nil {
 			return err

@@ -140,9 +140,12 @@ func (ix *index) isOneKey(ranges []plan.Range) bool {
 func (r *reader) read(env *expr.Env, yield func() error) error {
 	t, use := r.table, tablelock.Read
 	if r.access.Explicit && r.access.Mode == txn.Update {
-		use = tablelock.Write
+		use = tablelock.ForUpdate
 	}
 	tx, err := t.open(env.Ctx, use)
+	if err == nil && r.access.Explicit {
+		err = tx.CheckWayToLocks(t.key)
+	}
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Mode int
 const (
 	Read Mode = iota
 	Write
+	// ForUpdate is a read that says so. Its session takes it for one of the others.
+	ForUpdate
 )
 
 // Claim names a table, by its folded name, and a mode.
