@@ -3,6 +3,7 @@ package test
 import (
 	"database/sql"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
@@ -43,6 +44,21 @@ func TestTemporaryTablesOutliveMovesAndTheirDatabasesOwner(t *testing.T) {
 		t.Fatal("a transaction on a dead node committed")
 	}
 	addRow()
+
+	execute(t, admin, "CALL varve.move('shop', 'node3')")
+	execute(t, conn, "BEGIN; DELETE FROM x")
+	c.members["node3"].Kill()
+	if _, err = conn.ExecContext(t.Context(), "COMMIT"); err == nil {
+		t.Fatal("a transaction committed just after its node had died")
+	}
+	inDoubt := strings.Contains(err.Error(), "50002")
+	c.await("the table is served, or is refused if it is in doubt", func() bool {
+		_, err := conn.ExecContext(t.Context(), "SELECT 1 FROM x")
+		return !inDoubt && err == nil || inDoubt && strings.Contains(fmt.Sprint(err), "1137")
+	})
+	if !inDoubt {
+		addRow()
+	}
 }
 
 func TestFeedLeavesOutTemporaryTables(t *testing.T) {

@@ -4,5 +4,6 @@
 - **How it showed.** A tenant was moved, and its new cluster backed it up to the same URL. `varve recover shop` gave the database from before the move, with status 0.
 - **Cause.** Holders were ordered by when they got the name. Each cluster says that its first holder has had the name since time 0, so the newer database came first if the old cluster had had an earlier holder.
 - **Fix.** A holder that still has the name counts from when the backup entered it, if that is later. If two clusters both went on committing, the recovery asks for an ID.
-- **Test.** `TestAMovedTenantIsRecoveredAsItIsOnItsNewCluster`.
+- **A second tester broke that**, with a left-over that was first backed up after the new cluster's database. Now no holder is given if another had the name at the same time, and has a later commit.
+- **Tests.** `TestAMovedTenantIsRecoveredAsItIsOnItsNewCluster` and `TestANameThatTwoClustersHaveIsNotGivenTheOneThatWasLeftBehind`.
 - **Cost.** None. The model of recoveries has one cluster, which is why it missed this.

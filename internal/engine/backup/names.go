@@ -77,6 +77,12 @@ type holder struct {
 // mayHave reports whether its last round does not say that a name had passed to another.
 func (h holder) mayHave(name string) bool { return h.Naming == nil || h.Naming[name].Until() == End }
 
+// isOutlivedBy reports whether another cluster's database had a name at the same time, and has a later commit.
+func (h holder) isOutlivedBy(other holder, name string) bool {
+	ignores := func(a, b holder) bool { return a.Naming[name].Until() == End && a.Naming[name].Hold(b.Periods.Until()) }
+	return ignores(h, other) && ignores(other, h) && other.Latest.Archived.Time > h.Latest.Archived.Time
+}
+
 // got returns when it last got a name, as nearly as is known. The first holder in a cluster has
 // had the name from the beginning of time there, but may have come from another cluster.
 func (h holder) got(name string) (at base.Timestamp) {
@@ -89,11 +95,15 @@ func (h holder) got(name string) (at base.Timestamp) {
 	return at
 }
 
-// had reports whether one of some holders is known to have had a name at a time. Without a Naming, its rounds on both
-// sides must have that name, and no rival may be in sight: a copy may have got the name at any time before it was entered.
+// had reports whether one of some holders is known to have been the only one with a name at a time. Without a Naming, its rounds on
+// both sides must have that name, and no rival may be in sight: a copy may have got the name at any time before it was entered.
 func (s *Store) had(ctx context.Context, h holder, all []holder, name string, at base.Timestamp) (bool, error) {
-	if h.Naming != nil || h.id.String() == name {
-		return h.id.String() == name || h.Naming[name].Hold(at), nil
+	if h.id.String() == name {
+		return true, nil
+	} else if h.Naming != nil {
+		return h.Naming[name].Hold(at) && !slices.ContainsFunc(all, func(rival holder) bool {
+			return h.isOutlivedBy(rival, name) && rival.Periods[0].From <= at
+		}), nil
 	}
 	before, after, err := s.Around(ctx, h.Manifest, at)
 	return err == nil && before.Name == name && after.Name == name && h.entered <= at && !slices.ContainsFunc(all, func(rival holder) bool {
@@ -186,7 +196,9 @@ func lastHolder(name string, found, unfinished []holder) (Found, error) {
 	last := found[len(found)-1]
 	// A later round of an earlier holder is its last one. But if it has a later commit, it may have got the name back, or kept it in another cluster.
 	if slices.ContainsFunc(found, func(h holder) bool {
-		if h == last || !h.mayHave(name) || h.Latest.Archived.Time <= last.got(name) {
+		if last.isOutlivedBy(h, name) {
+			return true
+		} else if h == last || !h.mayHave(name) || h.Latest.Archived.Time <= last.got(name) {
 			return false
 		}
 		return h.Naming != nil || last.Naming == nil && h.Periods.Until() > last.Periods.Until()

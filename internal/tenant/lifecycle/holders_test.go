@@ -1,8 +1,10 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/db"
@@ -11,13 +13,36 @@ import (
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 )
 
+// another returns a second cluster, which reaches the same backups.
+func (r *rig) another() *rig {
+	cfg := dbtest.NewEnv(r.t, simstore.NewMemory()).EnvConfig
+	cfg.OpenStore = r.Env.OpenStore
+	other := newRig(r.t, db.NewEnv(cfg), db.Options{}, r.Retention)
+	other.Grants = r.Grants
+	other.beginAt(version.Release040)
+	return other
+}
+
+func TestANameThatTwoClustersHaveIsNotGivenTheOneThatWasLeftBehind(t *testing.T) {
+	withVault(t, func(east *rig, _ *simstore.Store) {
+		west := east.another()
+		east.create("shop")
+		east.say("shop", "east")
+		later()
+		west.create("shop")
+		west.say("shop", "west")
+		west.backUp("shop", false)
+		at := later()
+		east.backUp("shop", false)
+		for _, at := range []base.Timestamp{backup.End, at} {
+			west.refused(second(west.Recover(west.ctx, lifecycle.RecoveryRequest{Database: "shop", As: fmt.Sprint("at", int64(at)), At: at})), backup.ErrRefused)
+		}
+	})
+}
+
 func TestAMovedTenantIsRecoveredAsItIsOnItsNewCluster(t *testing.T) {
 	withVault(t, func(east *rig, _ *simstore.Store) {
-		cfg := dbtest.NewEnv(east.t, simstore.NewMemory()).EnvConfig
-		cfg.OpenStore = east.Env.OpenStore
-		west := newRig(east.t, db.NewEnv(cfg), db.Options{}, east.Retention)
-		west.Grants = east.Grants
-		west.beginAt(version.Release040)
+		west := east.another()
 		east.create("shop")
 		handovers["drop and create"](east)
 		east.say("shop", "east")
