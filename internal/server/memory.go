@@ -101,7 +101,7 @@ func watchMemory(ctx context.Context, thin func(excessBytes int64), shed func())
 		metrics.Read(samples)
 		live, limit, cycle := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
 		used, _ := memoryInUse() // a crowd's stacks and scattered objects can pass the limit with less that is live
-		if excess := max(int64(live)-int64(limit/6*5), int64(used)-int64(limit+limit/18)); excess > 0 && cycle >= thinned {
+		if excess := max(int64(live)-int64(limit/6*5), int64(used/19*18)-int64(limit)); excess > 0 && cycle >= thinned {
 			thin(excess)
 			thinned = cycle + 2
 		}
@@ -112,10 +112,17 @@ func watchMemory(ctx context.Context, thin func(excessBytes int64), shed func())
 	}
 }
 
+// shedder is the part of a session.Engine that frees memory.
+type shedder interface {
+	ShedHolders() bool
+	DropCaches() bool
+	Shed()
+}
+
 // shed fails no statement on a guess while commits have the memory, as after the takeover of a larger node's. Only a checkpoint frees that.
-func (p *Process) shed() {
-	if !p.engine.ShedHolders() && !p.engine.DropCaches() && !p.lifecycleManager.Env.Overdrawn() {
-		p.engine.Shed()
+func shed(engine shedder, overdrawn bool) {
+	if !engine.ShedHolders() && !engine.DropCaches() && !overdrawn {
+		engine.Shed()
 	}
 }
 

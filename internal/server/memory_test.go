@@ -16,8 +16,8 @@ func TestWatchdogShedsOnlyNearTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		var sheds atomic.Int64
-		go watchMemory(ctx, func(int64) {}, func() { sheds.Add(1) })
+		var sheds, excess atomic.Int64
+		go watchMemory(ctx, excess.Store, func() { sheds.Add(1) })
 		shedsAt := func(limit int64) int64 {
 			debug.SetMemoryLimit(limit)
 			runtime.GC()
@@ -30,8 +30,27 @@ func TestWatchdogShedsOnlyNearTheLimit(t *testing.T) {
 			if got := shedsAt(limit); (got > 0) != (limit == 1) {
 				t.Errorf("it shed %d times with a limit of %d", got, limit)
 			}
+			if got := excess.Swap(0); (got > 0) != (limit == 1) {
+				t.Errorf("it thinned by %d bytes with a limit of %d", got, limit)
+			}
 		}
 	})
+}
+
+type shortEngine struct{ hasHolders, hasCaches, guessed bool }
+
+func (e *shortEngine) ShedHolders() bool { return e.hasHolders }
+func (e *shortEngine) DropCaches() bool  { return e.hasCaches }
+func (e *shortEngine) Shed()             { e.guessed = true }
+
+func TestAStatementFailsOnAGuessOnlyIfNothingExplainsTheShortage(t *testing.T) {
+	for _, cause := range []string{"sessions", "caches", "commits", "nothing known"} {
+		engine := &shortEngine{hasHolders: cause == "sessions", hasCaches: cause == "caches"}
+		shed(engine, cause == "commits")
+		if engine.guessed != (cause == "nothing known") {
+			t.Errorf("with the memory in %s, guessed: %v", cause, engine.guessed)
+		}
+	}
 }
 
 func TestReadAheadFitsTheSmallestNode(t *testing.T) {

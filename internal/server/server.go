@@ -487,7 +487,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.hasSQL.Store(true)
 	p.forgetDropped()
 	watching, stop := context.WithCancel(context.Background())
-	go watchMemory(watching, p.engine.Thin, p.shed)
+	go watchMemory(watching, p.engine.Thin, func() { shed(p.engine, p.lifecycleManager.Env.Overdrawn()) })
 	p.onClose(stop)
 	p.server, err = wire.Start(listener, wire.Config{
 		Engine: p.engine, TLS: cfg.TLS, RequireTLS: cfg.RequireTLS,
