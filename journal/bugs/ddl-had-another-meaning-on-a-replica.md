@@ -6,3 +6,4 @@
 - **Fix.** What Varve ignores is left out of the feed. The others get 1235 while the feed is on.
 - **Test.** `TestFeedTellsAReplicaAllThatItNeeds` and `TestFeedRefusesWhatAReplicaWouldComputeOtherwise`.
 - **Cost.** More refusals with the feed on, each with a way round.
+- **Still open.** InnoDB refuses a row of over 8 KB of fixed columns, which MyISAM took. To keep the engine would stop the replica at any transaction that mixes the two, which is commoner.

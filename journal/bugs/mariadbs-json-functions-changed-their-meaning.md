@@ -6,3 +6,4 @@
 - **Fix.** A dry run, a copy, a cutover and the import of a dump name each definition that calls one, except `JSON_VALID`, and refuse it without `--accept-mysql-json`.
 - **Test.** `TestMovingInNamesMariaDBsJSONFunctions` and `TestMariaDBsJSONFunctionsAreImportedOnlyIfAccepted`.
 - **Cost.** Harmless uses need the flag too. A dump is known as MariaDB's only by its comment `Server version`, or by a JSON column.
+- **Still open.** A dump with neither. The sandbox line of `mariadb-dump` is no sign, since it is also in its dumps of MySQL and Varve.
