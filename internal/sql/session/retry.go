@@ -143,7 +143,7 @@ func (r *retrier) mustTell(from *retryPoint, conflict error) bool {
 		return true
 	case main == nil:
 		return false
-	case main.keepsSnapshot && (deadlocked || errors.Is(cause, txn.ErrLockedRowChanged)): // a replay would move the snapshot
+	case main.keepsSnapshot && r.tx.onlyReads() && (deadlocked || errors.Is(cause, txn.ErrLockedRowChanged)): // a replay would move the snapshot
 		return true
 	case (deadlocked || gaveWay) && log.locked: // a restart would release locks that the client was told it holds
 		return !main.Pipelined() || main.Overruled() // unless it has agreed to that
