@@ -42,7 +42,10 @@ func (t *Txn) AwaitUnlocked(ctx context.Context, span kv.Span) error {
 }
 
 // Outwait returns when the transactions that are open now have no Explicit lock in span. Meanwhile others may lock it.
-func (t *Txn) Outwait(ctx context.Context, span kv.Span) error { return t.scheduler.Outwait(ctx, span) }
+// It reads nothing, so Refresh may run beside it.
+func (t *Txn) Outwait(ctx context.Context, span kv.Span, timeout time.Duration) error {
+	return t.scheduler.Outwait(ctx, span, timeout)
+}
 
 // ReleaseLocks gives up all locks, even those kept from earlier attempts. It is for a transaction
 // that is about to wait for its children for a long time. Validation still protects its reads.

@@ -40,6 +40,8 @@ type build struct {
 	targets      []*index // of to
 
 	rows int // how many the table had when the work began
+
+	lockWait time.Duration // @@lock_wait_timeout. The limit for a row lock is too short to give up a whole job for.
 }
 
 // tuning is how builds choose their method. See journal/long-jobs.md for the defaults.
@@ -259,6 +261,8 @@ func (b *build) explain(ctx *sql.Context, err error) error {
 
 // runJob returns with the new indexes complete, and the table's writers waiting for tx to end.
 func (b *build) runJob(statement *sql.Context, tx *txn.Txn, id catalog.ID, sorted bool) (err error) {
+	seconds, _ := statement.GetSessionVariable(statement, "lock_wait_timeout") // it always exists
+	b.lockWait = time.Duration(seconds.(int64)) * time.Second
 	spec := b.spec(id, sorted)
 	spec.Source, spec.Map, spec.Serial = b.from.primary.prefix, b.mapper(statement), b.needsSession()
 	if !sorted { // the node does not limit how many of these run at once
@@ -360,7 +364,7 @@ func (b *build) runBlocking(ctx context.Context, tx *txn.Txn, j *job.Job) error 
 }
 
 // whileTableLasts does long work, and ends it early if the table's description changes. It keeps
-// the statement's snapshot fresh meanwhile, since an old one would hold memory. work must not use tx itself.
+// the statement's snapshot fresh meanwhile, since an old one would hold memory. work may use tx only to Outwait.
 func (b *build) whileTableLasts(ctx context.Context, tx *txn.Txn, work func(context.Context) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	watcher := contain.NewGroup()

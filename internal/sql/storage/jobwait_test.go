@@ -81,3 +81,38 @@ func TestARewriteEndsAmongLongLocksThatOverlap(t *testing.T) {
 		<-stopped
 	})
 }
+
+func TestARewriteWaitsLongerThanForARowLock(t *testing.T) {
+	for _, change := range []string{"force", "drop primary key"} {
+		onSlowStore(t, func(f *fixture, _ *simstore.Store) {
+			idle := f.connect()
+			idle.exec("use d", "begin", "select id from t where id = 1 for update")
+			altered := f.inBackground("alter table t " + change)
+			time.Sleep(2 * time.Minute)
+			idle.exec("commit")
+			if answer := altered(); !strings.HasPrefix(answer, "ok") {
+				t.Errorf("%s: %s", change, answer)
+			}
+		})
+	}
+}
+
+func TestARewriteStopsWaitingForALockWhenItsTableGoes(t *testing.T) {
+	for _, change := range []string{"force", "drop primary key"} {
+		for _, removal := range []string{"drop table t", "rename table t to gone"} {
+			onSlowStore(t, func(f *fixture, _ *simstore.Store) {
+				idle := f.connect()
+				idle.exec("use d", "begin", "select id from t where id = 1 for update")
+				c, altered := f.connect(), make(chan string, 1)
+				c.exec("set innodb_lock_wait_timeout = 300, lock_wait_timeout = 300")
+				go func() { altered <- c.answer("alter table t " + change) }()
+				time.Sleep(20 * time.Second)
+				f.exec(removal)
+				removed := time.Now()
+				if answer := <-altered; !strings.Contains(answer, "1146") || time.Since(removed) > time.Minute {
+					t.Errorf("%s, %v after %s: %s", change, time.Since(removed), removal, answer)
+				}
+			})
+		}
+	}
+}

@@ -47,10 +47,12 @@ func (b *build) tryLockOldKeys(ctx context.Context, tx *txn.Txn, attempt int) (l
 		return err == nil, err
 	}
 	b.unlockOldKeys(tx)
-	for _, span := range b.oldKeys() {
-		if err := tx.Outwait(ctx, span); err != nil {
-			return false, err
+	return false, b.whileTableLasts(ctx, tx, func(ctx context.Context) error {
+		for _, span := range b.oldKeys() {
+			if err := tx.Outwait(ctx, span, b.lockWait); err != nil {
+				return err
+			}
 		}
-	}
-	return false, nil
+		return nil
+	})
 }

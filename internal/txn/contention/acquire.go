@@ -1,6 +1,7 @@
 package contention
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -127,8 +128,8 @@ func (s *Scheduler) acquireOrDefer(ctx context.Context, r lock.Request) error {
 }
 
 // Outwait is lock.Owner.Outwait.
-func (s *Scheduler) Outwait(ctx context.Context, span kv.Span) error {
-	return s.await(ctx, lock.Request{Span: span, Mode: lock.Exclusive, Grip: lock.Firm}, s.locks.Outwait)
+func (s *Scheduler) Outwait(ctx context.Context, span kv.Span, timeout time.Duration) error {
+	return s.await(ctx, lock.Request{Span: span, Mode: lock.Exclusive, Grip: lock.Firm, Timeout: timeout}, s.locks.Outwait)
 }
 
 // SetLockTimeout changes the option of that name.
@@ -155,7 +156,7 @@ func (s *Scheduler) await(ctx context.Context, r lock.Request, acquire func(cont
 		queues.StallBegan()
 		defer queues.StallEnded()
 	}
-	r.Timeout, r.Tangled = s.lockTimeout(), func() { s.complain(tangleTrouble) }
+	r.Timeout, r.Tangled = cmp.Or(r.Timeout, s.lockTimeout()), func() { s.complain(tangleTrouble) }
 	waited := s.locks.Waited()
 	err := acquire(ctx, r)
 	s.noteWait(r.Span, s.locks.Waited()-waited)
