@@ -55,8 +55,10 @@ func (c *Client) Outage() time.Duration { return c.outages.length() }
 const outagePatience = time.Minute
 
 // WhileAnswering ends work, with an error that says so, if the store stays out. It is for a command: a node outlasts any outage.
+// The requests that work makes through other clients count too, such as those for a backup.
 func (c *Client) WhileAnswering(ctx context.Context, work func(context.Context) error) error {
 	silent := fmt.Errorf("the store has stopped answering, for %v: %w", outagePatience, context.DeadlineExceeded)
+	ctx, ofWork := WatchOutage(ctx)
 	ctx, stop := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -64,7 +66,7 @@ func (c *Client) WhileAnswering(ctx context.Context, work func(context.Context) 
 	watcher.Go(func() {
 		// It counts its own turns too, so that a pause of this process is not held against the store.
 		for seen := time.Duration(0); clock.Sleep(ctx, time.Second) == nil; {
-			if seen = min(seen+time.Second, c.Outage()); seen >= outagePatience {
+			if seen = min(seen+time.Second, max(c.Outage(), ofWork())); seen >= outagePatience {
 				stop(silent)
 			}
 		}
