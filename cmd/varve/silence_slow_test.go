@@ -128,7 +128,7 @@ func TestSlowNoCommandWaitsForEverOnWhatHasFallenSilent(t *testing.T) {
 		root.SetErr(stderr)
 		commands.Go(func() {
 			defer stop()
-			if status := run(ctx, root); status == exitUsage || !strings.Contains(stderr.said.String(), c.says) {
+			if status := run(ctx, root); status == 0 || status == exitUsage || !strings.Contains(stderr.said.String(), c.says) {
 				t.Errorf("varve %s: status %d: %s", c.line, status, &stderr.said)
 			}
 		})
