@@ -41,7 +41,8 @@ type build struct {
 
 	rows int // how many the table had when the work began
 
-	lockWait time.Duration // @@lock_wait_timeout. The limit for a row lock is too short to give up a whole job for.
+	lockWait  time.Duration // @@lock_wait_timeout. The limit for a row lock is too short to give up a whole job for.
+	longWaits int           // see tryLockOldKeys
 }
 
 // tuning is how builds choose their method. See journal/long-jobs.md for the defaults.

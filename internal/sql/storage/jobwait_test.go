@@ -75,7 +75,11 @@ func TestARewriteEndsAmongLongLocksThatOverlap(t *testing.T) {
 			}()
 			time.Sleep(2 * time.Second)
 		}
+		began := time.Now()
 		f.exec("alter table t force")
+		if took := time.Since(began); took > 20*time.Second {
+			t.Errorf("among transactions of 4 s it took %v", took)
+		}
 		close(stop)
 		<-stopped
 		<-stopped

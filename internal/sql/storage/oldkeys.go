@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/txn"
@@ -40,13 +41,19 @@ func (b *build) unlockOldKeys(tx *txn.Txn) {
 // tryLockOldKeys holds up other writers for only the attempt's pause. The first attempt lets brief transactions
 // finish, and later ones leave those that have merely written to be replayed. If it fails, it returns when the
 // transactions that asked for locks have ended. So an idle one costs the writers one pause, however long it stays.
+// Each long wait doubles the next pause, since among long transactions that overlap no brief one can succeed.
 func (b *build) tryLockOldKeys(ctx context.Context, tx *txn.Txn, attempt int) (locked bool, _ error) {
-	briefly, cancel := context.WithTimeout(ctx, pauseLimitOf(attempt))
+	briefly, cancel := context.WithTimeout(ctx, pauseLimitOf(max(attempt, briefPauses+b.longWaits)))
 	defer cancel()
 	if err := b.lockOldKeys(briefly, tx, attempt > 0); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 		return err == nil, err
 	}
 	b.unlockOldKeys(tx)
+	defer func(began time.Time) {
+		if time.Since(began) > pauseLimit {
+			b.longWaits++
+		}
+	}(time.Now())
 	return false, b.whileTableLasts(ctx, tx, func(ctx context.Context) error {
 		for _, span := range b.oldKeys() {
 			if err := tx.Outwait(ctx, span, b.lockWait); err != nil {
