@@ -92,3 +92,10 @@ The fourth, at `8c4d80b6`, was the first to pass. It took 1,152 s, from an empty
 
 Two scenarios of `pipeline.txt` failed when a pause of a second followed each `blocks` line, which looked like a bug in pipelining. Both set `innodb_lock_wait_timeout = 1`, and got the
 documented 1205 and 50001. With a timeout of 3 s and the same pauses, every scenario passes.
+
+## Two failures at a load of over 200
+
+Both came under `-race`, on 32 cores that much other work was sharing. Neither test has been changed, and neither cause has been fixed.
+
+- **`TestClusterRestoresBranchesAndReadsThePast`.** A starved node was silent for under a second, and a move to it failed at once, with 1105. A move could wait briefly for a silent target.
+- **`TestAnAccountThatKeepsEndingNodesIsHeldOff`.** A restart and two commands took longer than the 30 s suspension that they were to show.

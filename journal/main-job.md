@@ -291,3 +291,18 @@ The host withheld 222, 10 and 241 s of processor time from 0.3.0's runs, and 48,
 | | 20f57fa7 | 5,008, 4,978, 5,014 | 178, 185, 172 | 957, 949, 944 |
 
 No cost shows above that noise. Against 0.3.0's one quiet run, the `CALL` takes 6 to 10% more CPU, and the others are within 2%. The few fixes after 20f57fa7 were not timed.
+
+## What the fixes of locks, memory and values cost
+
+8039ff17 was timed three times in turn with release 0.3.0. Each case offered 5,000 transactions a second for 15 s, on ten or eleven cores, beside the other two.
+
+| case | build | commits a second | a sale's p99, ms | CPU for a commit, µs |
+|---|---|---|---|---|
+| defaults, with 12% refused | 0.3.0 | 4,393-4,434 | 294-306 | 1,015-1,054 |
+| | 8039ff17 | 4,398-4,407 | 290-296 | 1,050-1,067 |
+| `CALL` | 0.3.0 | 4,961-5,038 | 164-175 | 736-777 |
+| | 8039ff17 | 4,992-5,007 | 163-175 | 783-838 |
+| pipelined | 0.3.0 | 4,988-5,024 | 160-164 | 945-993 |
+| | 8039ff17 | 4,989-5,010 | 164-188 | 980-1,001 |
+
+The rate held. A `CALL` takes about 8% more CPU, and the others about 3%. Which fix costs that was not traced.

@@ -162,7 +162,7 @@ type Found struct {
 }
 
 // Find returns the backup of the database that had a name at a time, or that has it as its ID.
-// For End that is the last to have got the name. Without a Naming, one that has not been renamed since is preferred.
+// For End that is the last to have got the name.
 func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look Look) (Found, error) {
 	found, unfinished, err := s.holdersOf(ctx, name, look)
 	if len(found) == 0 {
@@ -189,14 +189,10 @@ func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look L
 }
 
 func lastHolder(name string, found, unfinished []holder) (Found, error) {
-	latest := found[len(found)-1]
-	if kept := slices.DeleteFunc(slices.Clone(found), func(h holder) bool { return h.Name != name }); len(kept) > 0 && latest.Naming == nil {
-		found = kept
-	}
 	last := found[len(found)-1]
 	// A later round of an earlier holder is its last one. But if it has a later commit, it may have got the name back, or kept it in another cluster.
 	if slices.ContainsFunc(found, func(h holder) bool {
-		if last.isOutlivedBy(h, name) {
+		if last.isOutlivedBy(h, name) || last.Naming == nil && last.Name != name && h.Name == name {
 			return true
 		} else if h == last || !h.mayHave(name) || h.Latest.Archived.Time <= last.got(name) {
 			return false
@@ -206,8 +202,8 @@ func lastHolder(name string, found, unfinished []holder) (Found, error) {
 		return Found{}, fmt.Errorf("%w: it does not say which database was the last to be called %q, so give an ID instead: it holds %s", ErrRefused, name, describe(found))
 	}
 	result := Found{Manifest: last.Manifest}
-	if latest.Naming[name] != nil && latest.Naming[name].Until() != End ||
-		slices.ContainsFunc(unfinished, func(h holder) bool { return h.entered > latest.Periods.Until() }) {
+	if last.Naming[name] != nil && last.Naming[name].Until() != End ||
+		slices.ContainsFunc(unfinished, func(h holder) bool { return h.entered > last.Periods.Until() }) {
 		result.Outdated = Outdated(name, last.id)
 	}
 	return result, nil

@@ -105,3 +105,15 @@ func TestABackupOfRelease030GivesANameNoDatabaseThatHadLostIt(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupOfRelease030GivesNoReplacedDatabaseWhoseSuccessorWasRenamed(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.runBackup("", "", toTheEnd)
+		handovers["replace"](r)
+		r.runBackup("", "", toTheEnd)
+		r.must(r.Rename(r.ctx, "shop", "", "shop_eu", false))
+		r.runBackup("", "", toTheEnd)
+		r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: backup.End})), backup.ErrRefused)
+	})
+}
