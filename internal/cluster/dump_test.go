@@ -119,8 +119,8 @@ func TestADumpsLongListingOutlastsABrokenLink(t *testing.T) {
 }
 
 func TestADumpWhoseListingIsInterruptedIsDisconnected(t *testing.T) {
-	dump := newRig(t, nil).dial("a", asDumpTool).must("use d", "set max_execution_time = 1")
+	dump := newRig(t, nil).dial("a", asDumpTool).must("use d")
 	dump.expect("error 1193", "select @@only_some_servers_have_this")
-	dump.expect("error 3024", listing+" and not sleep(60)")
+	dump.must("set max_execution_time = 1").expect("error 3024", listing+" and not sleep(60)")
 	dump.expect("disconnected", "select 1")
 }
