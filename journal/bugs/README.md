@@ -610,88 +610,164 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 - [A CALL that had committed was told that it had changed nothing](evicted-call-was-told-that-it-changed-nothing.md)
 - [A CALL went on in the database that had replaced its own](call-went-on-in-the-database-that-replaced-its-own.md)
+- [A CSV file was read by a wrong guess](a-csv-file-was-read-by-a-wrong-guess.md)
 - [A CSV import replaced bytes and rounded floats in silence](a-csv-import-replaced-bytes-and-rounded-floats.md)
+- [A JSON column took numbers and times](a-json-column-took-numbers-and-times.md)
 - [A `#` got a backup past `--backup-stores`](a-hash-got-a-backup-past-backup-stores.md)
 - [A `BIT` copied to text was a control character](a-bit-copied-to-text-was-a-control-character.md)
 - [A `CALL` that returned rows reported none affected](a-call-that-returned-rows-reported-none-affected.md)
 - [A `DELETE` of a parent and its child ended a move](a-delete-of-parent-and-child-ended-a-move.md)
+- [A `DOUBLE` with many places showed noise](a-double-with-many-places-showed-noise.md)
 - [A `YEAR` was signed in arithmetic](a-year-was-signed-in-arithmetic.md)
 - [A bad value in a routine only warned](a-bad-value-in-a-routine-only-warned.md)
 - [A branch that was recovered from a replicated bucket got its source's later commits](a-salvaged-branch-got-its-sources-later-commits.md)
+- [A bystander of a shortage was suspended with its cause](a-bystander-of-a-shortage-was-suspended.md)
+- [A choice was spelled by its type, and not by its result](a-choice-was-spelled-by-its-type.md)
+- [A consistent snapshot overruled `READ COMMITTED`](a-consistent-snapshot-overruled-read-committed.md)
+- [A copy deadlocked its source](a-copy-deadlocked-its-source.md)
 - [A crashed node was never restarted](a-crashed-node-was-never-restarted.md)
+- [A crowd of small sessions filled a node, and a neighbour paid](a-crowd-of-small-sessions-made-a-neighbour-pay.md)
 - [A cutover missed rows that the source had not logged](a-cutover-missed-rows-that-were-not-logged.md)
 - [A cutover passed with other expressions, checks and code](a-cutover-passed-with-other-expressions-and-code.md)
 - [A dropped database's last commits reached no backup](a-dropped-databases-last-commits-reached-no-backup.md)
+- [A dump garbled an expression's strings in MariaDB](a-dump-garbled-strings-in-mariadb.md)
 - [A dump gave MySQL other generated values](a-dump-gave-mysql-other-generated-values.md)
 - [A dump lost an `ENUM`'s `CHARACTER SET binary`](a-dump-lost-the-binary-set-of-an-enum.md)
+- [A dump of several databases lacked an acknowledged commit](a-dump-of-several-databases-lacked-a-commit.md)
+- [A dump with a hole was imported without its rows](a-dump-with-a-hole-was-imported.md)
+- [A dump's listing could still fail unnoticed](a-dumps-listing-failed-unnoticed.md)
 - [A failed dump without comments was imported](a-failed-dump-without-comments-was-imported.md)
+- [A failed wait hid a lock's other tables](a-failed-wait-hid-a-locks-other-tables.md)
+- [A flooded database was slow to move](a-flooded-database-was-slow-to-move.md)
 - [A followed `ALTER TABLE` ignored summer time](a-followed-alter-ignored-summer-time.md)
 - [A followed `REFERENCES` made a foreign key that MySQL ignores](a-followed-reference-made-a-foreign-key.md)
 - [A followed view read the wrong database](a-followed-view-read-the-wrong-database.md)
 - [A following backup hung on a paused node](a-following-backup-hung-on-a-paused-node.md)
+- [A forwarded cursor that could not spill lost its transaction](a-forwarded-cursor-that-could-not-spill-lost-its-transaction.md)
 - [A function on a replica handled the loss of its database](a-function-on-a-replica-handled-the-loss-of-its-database.md)
 - [A killed cutover left the import waiting](a-killed-cutover-left-the-import-waiting.md)
+- [A large cascade at the source ended a move](a-large-cascade-ended-a-move.md)
 - [A locking clause after parentheses was ignored](locking-clause-after-parentheses-was-ignored.md)
 - [A login as `binary` was ignored](a-login-as-binary-was-ignored.md)
+- [A moved tenant was recovered from its old cluster](a-moved-tenant-was-recovered-from-its-old-cluster.md)
+- [A new column captured a view's alias](a-new-column-captured-a-views-alias.md)
 - [A new column changed a view's meaning](a-new-column-changed-a-views-meaning.md)
+- [A panic in one of a statement's goroutines ended the node](a-panic-in-a-statements-helper-ended-the-node.md)
+- [A parameter of '00' meant the year 0000](a-parameter-of-00-meant-the-year-0000.md)
+- [A pattern's empty round was left out](a-patterns-empty-round-was-left-out.md)
 - [A placeholder had the type that it was sent in](a-placeholder-had-the-type-that-it-was-sent-in.md)
 - [A plan was keyed by a mode that had not parsed it](a-plan-was-keyed-by-a-mode-that-had-not-parsed-it.md)
 - [A planned stop ended a MySQL replica that was connecting](planned-stop-ended-a-connecting-replica.md)
 - [A promoted replica's reader lost its snapshot](a-promoted-replicas-reader-lost-its-snapshot.md)
+- [A proxy's empty 404 was believed](a-proxys-empty-404-was-believed.md)
 - [A read after a timeout saw half of a lock holder's work](a-read-after-a-timeout-saw-half-a-lock-holders-work.md)
+- [A recovered unique key took duplicates](a-recovered-unique-key-took-duplicates.md)
 - [A recovery had the names and accounts of another time](a-recovery-had-the-names-and-accounts-of-another-time.md)
+- [A recovery left out an account, and succeeded](a-recovery-left-out-an-account-and-succeeded.md)
 - [A recovery missed the last round, since it believed a cached 404](a-recovery-believed-a-cached-404.md)
 - [A recovery of everything trusted names that its rounds lacked](a-recovery-of-everything-trusted-names-that-its-rounds-lacked.md)
 - [A recovery under another name opened the masked past](a-recovery-opened-the-masked-past.md)
 - [A recovery waited for ever on a corrupt object](a-recovery-waited-for-ever-on-a-corrupt-object.md)
 - [A recursion from a placeholder had no room to grow](a-recursion-from-a-placeholder-had-no-room.md)
+- [A refused pattern shut an old table](a-refused-pattern-shut-an-old-table.md)
+- [A repeated cutover hid later writes at the source](a-repeated-cutover-hid-later-writes.md)
+- [A replay gave a temporary table another's number](a-replay-gave-a-temporary-table-anothers-number.md)
 - [A replay left out statements that mattered](replay-left-statements-out.md)
+- [A replica could not pass on a query that had sent rows](a-replica-could-not-pass-on-a-query-that-had-sent-rows.md)
 - [A replica of the feed computed values in another time zone](a-replica-computed-values-in-another-time-zone.md)
 - [A replica of the feed converted a column otherwise](a-replica-converted-a-column-otherwise.md)
 - [A restore was advised for a page that it could not rebuild](a-restore-was-advised-for-a-page-that-it-could-not-rebuild.md)
 - [A resumed `ALTER TABLE` failed on a row that had been deleted](a-resumed-alter-failed-on-a-deleted-row.md)
+- [A rewrite behind an idle transaction stalled the table](a-rewrite-behind-an-idle-transaction-stalled-the-table.md)
+- [A rewrite gave up at the timeout for row locks](a-rewrite-gave-up-at-the-timeout-for-row-locks.md)
+- [A rewrite was slow among overlapping locks](a-rewrite-was-slow-among-overlapping-locks.md)
 - [A routine that was moved in took another collation](a-moved-routine-took-another-collation.md)
 - [A row beyond a table's partitions stopped a replica](a-row-beyond-the-partitions-stopped-a-replica.md)
 - [A running procedure went on after its grant was revoked](running-procedure-missed-a-revoke.md)
 - [A search's relevance counted rows that never committed](relevance-counted-rows-that-never-committed.md)
+- [A sleep of zero crashed the race detector](a-sleep-of-zero-crashed-the-race-detector.md)
+- [A sorted `DELETE` took more rows than in MySQL](a-sorted-delete-took-more-rows-than-mysql.md)
+- [A starting node swamped a starved store](a-starting-node-swamped-a-starved-store.md)
 - [A statement behind a commit said "not committed"](statement-behind-a-commit-said-not-committed.md)
+- [A statement read from before its own named lock](a-statement-read-from-before-its-own-named-lock.md)
+- [A statement that crashed a node was let crash the next, and all at once for ever](a-retried-crash-ended-several-nodes.md)
+- [A step that ran again added to a variable twice](a-step-that-ran-again-added-to-a-variable-twice.md)
+- [A successor's archive was not used in a recovery](a-successors-archive-was-not-used-in-a-recovery.md)
 - [A temporary table could not return to the previous release](a-temporary-table-could-not-return-to-the-previous-release.md)
+- [A temporary table discarded a consistent snapshot](a-temporary-table-discarded-a-consistent-snapshot.md)
 - [A test crashed a commit that had not been sent](a-test-crashed-a-commit-that-had-not-been-sent.md)
 - [A test lost its connection before it had it](a-test-lost-its-connection-before-it-had-it.md)
 - [A transaction's level was lost, and some settings did nothing](levels-and-settings-were-not-obeyed.md)
 - [A trigger's foreign_key_checks = 0 outlasted it](triggers-switches-outlasted-it.md)
 - [A unique multi-valued index took a number and its text](a-unique-multi-valued-index-took-a-number-and-its-text.md)
 - [A variable's name kept its whole statement in memory](a-variables-name-kept-its-whole-statement.md)
+- [A very slow store spoiled a planned stop](a-very-slow-store-spoiled-a-planned-stop.md)
 - [A view or a routine that was read before any table could change within the transaction](definition-read-before-rows-was-not-repeatable.md)
 - [A woken older node kept new ones from starting](a-woken-older-node-kept-new-ones-from-starting.md)
 - [A write committed, and then failed in its cursor](write-committed-though-its-cursor-failed.md)
 - [After 50002, a session showed what had not committed](session-showed-a-commit-of-unknown-outcome.md)
 - [After a wait for a lock, a statement read a state from before the wait](lock-holder-missed-the-last-holders-writes.md)
+- [An `ALTER TABLE` that converts rows kept the generated values of another zone](a-converting-alter-kept-values-of-another-zone.md)
 - [An `ascii` column beside a binary parameter was refused](ascii-beside-a-binary-parameter-was-refused.md)
 - [An import called a built-in function in place of a stored one](an-import-called-a-built-in-function-in-place-of-a-stored-one.md)
 - [An import kept a damaged download, or mixed two versions of an object](an-import-kept-a-damaged-download.md)
+- [An import loaded what an object had just replaced](an-import-loaded-what-an-object-had-replaced.md)
 - [An import trusted one listing of mydumper's directory](an-import-trusted-the-listing-of-a-directory.md)
+- [An old backup gave a name rows that it never had](an-old-backup-gave-a-name-rows-that-it-never-had.md)
+- [An old unique index missed a duplicate](an-old-unique-index-missed-a-duplicate.md)
 - [An outage of the credentials' issuer ended a node for good](an-outage-of-the-credentials-issuer-ended-a-node-for-good.md)
+- [An undone drop of a temporary table did not reach the owner](an-undone-drop-of-a-temporary-table-did-not-reach-the-owner.md)
 - [An unnamed index got another name than in MySQL](an-unnamed-index-got-another-name-than-in-mysql.md)
+- [An upgrade did not see an older spare](an-upgrade-did-not-see-an-older-spare.md)
 - [An upgrade stopped the replicas of a feed](an-upgrade-stopped-the-replicas-of-a-feed.md)
+- [An upload never got through a slow proxy](an-upload-never-got-through-a-slow-proxy.md)
 - [Backups failed after their directory was moved](backups-failed-after-their-directory-was-moved.md)
 - [Bytes that were valid UTF-8 were masked as a number](bytes-that-were-valid-utf8-were-masked-as-a-number.md)
+- [Cached triggers and schemas escaped the memory limit](cached-schemas-escaped-the-memory-limit.md)
+- [Commands hung on a silent server or store](commands-hung-on-a-silent-server-or-store.md)
 - [Commits that had overtaken their manifest were not reported as lost](commits-behind-a-late-manifest-were-not-reported.md)
+- [DDL had another meaning on a replica](ddl-had-another-meaning-on-a-replica.md)
 - [DELETE with a LIMIT lost what its function had written](delete-with-limit-lost-a-functions-writes.md)
+- [Describing a table lost a replica's transaction](describing-a-table-lost-a-replicas-transaction.md)
+- [Django refused the version that Varve reported](django-refused-the-reported-version.md)
 - [Every placeholder was described as bytes](every-placeholder-was-described-as-bytes.md)
 - [FOR SHARE in a function locked nothing](for-share-in-a-function-locked-nothing.md)
 - [Failed rounds kept for ever the corrupt object that failed them](failed-rounds-kept-a-corrupt-object-for-ever.md)
+- [Fetches from cursors ignored the memory limit](fetches-from-cursors-ignored-the-memory-limit.md)
+- [Followed DDL had another result than at the source](followed-ddl-had-another-result.md)
+- [Generated calls of JSON functions differed from MySQL](generated-calls-of-json-functions-differed.md)
+- [Held replies undid a doubt about temporary tables](held-replies-undid-a-doubt-about-temporary-tables.md)
+- [Kills for memory, below every limit that a node can read, suspended nothing](kills-for-memory-suspended-nothing.md)
 - [LOAD DATA gave other rows than MySQL](load-data-gave-other-rows-than-mysql.md)
+- [MariaDB's JSON functions changed their meaning in silence](mariadbs-json-functions-changed-their-meaning.md)
 - [MariaDB's followed `MODIFY` kept the column's old check](a-followed-modify-kept-a-check.md)
 - [Moving in changed the literals of definitions](moving-in-changed-the-literals-of-definitions.md)
+- [Named locks differed by case](named-locks-differed-by-case.md)
 - [Nothing checked that the feed had every changed row](nothing-checked-that-the-feed-had-every-row.md)
+- [Numbers near their bounds were not MySQL's](numbers-near-their-bounds-were-not-mysqls.md)
+- [On a busy machine, a node could finish crashing before its witnesses knew](a-busy-reporter-let-a-crash-go-unreported.md)
+- [One cut-off member of etcd kept nodes out of it](one-cut-off-etcd-member-kept-nodes-out.md)
+- [One setting ended a recovery](one-setting-ended-a-recovery.md)
+- [Open: a ruined last segment shuts its neighbours](open-a-ruined-last-segment-shuts-its-neighbours.md)
+- [Open: wins that take minutes acknowledge nothing](open-wins-that-take-minutes-acknowledge-nothing.md)
 - [READ COMMITTED missed an acknowledged commit for a second](read-committed-missed-an-overlapping-commit.md)
 - [Regular expressions had Go's meaning, and not ICU's](regular-expressions-had-gos-meaning.md)
 - [Rolled-up keys, `JSON_REMOVE`, `NULLIF` and two oddities differed from MySQL](rolled-up-keys-and-four-small-answers.md)
+- [Small gaps in strictness and syntax](small-gaps-in-strictness-and-syntax.md)
+- [Some DDL restarted a whole import](some-ddl-restarted-a-whole-import.md)
+- [Some of MariaDB's DDL blocked a cutover](mariadbs-spellings-blocked-a-cutover.md)
+- [Some roundings gave no note](some-roundings-gave-no-note.md)
+- [Spatial functions took unbounded time and memory](spatial-functions-took-unbounded-time-and-memory.md)
+- [Stalled databases held up a neighbour's large writes](stalled-databases-held-up-a-neighbours-large-writes.md)
 - [Stalled readers of a feed hung a neighbour](stalled-readers-of-a-feed-hung-a-neighbour.md)
 - [Statements behind a BEGIN that had failed were committed alone](statements-behind-a-failed-begin-autocommitted.md)
+- [Statements passed a `READ` lock](statements-passed-a-read-lock.md)
 - [Taking an UNSIGNED amount showed a commit that was then lost](unsigned-amount-showed-a-lost-commit.md)
+- [Testers' leads on conversions were real](testers-leads-on-conversions-were-real.md)
+- [Text became another `TIME` on a replica](text-became-another-time-on-a-replica.md)
+- [The check of a backup hung on a silent store](the-check-of-a-backup-hung-on-a-silent-store.md)
 - [The end of a day was stored as another date than in MySQL](the-end-of-a-day-was-stored-as-another-date.md)
+- [The feed refused to widen a `DOUBLE`](the-feed-refused-a-wider-double.md)
 - [The judge did not know a stop's time limit](the-judge-did-not-know-a-stops-time-limit.md)
 - [Three things ignored the client's character set](three-things-ignored-the-clients-character-set.md)
 - [Two locking clauses were accepted, and locked nothing](two-locking-clauses-locked-nothing.md)
@@ -699,7 +775,10 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Updates of a row with no key stopped a replica](updates-of-a-keyless-row-stopped-a-replica.md)
 - [WITH CONSISTENT SNAPSHOT took no snapshot without a current database](snapshot-of-no-database-was-taken-late.md)
 - [`DROP DEFAULT` left NULL as a default](drop-default-left-null-as-a-default.md)
+- [`DROP INDEX` was not logged](drop-index-was-not-logged.md)
 - [`FIND_IN_SET` gave another place in a `SET`](find-in-set-gave-another-place-in-a-set.md)
+- [`FOR SHARE` in a read-only transaction needed a replay](for-share-in-a-read-only-transaction-needed-a-replay.md)
+- [`FOR UPDATE` passed on during an upload](for-update-passed-on-during-an-upload.md)
 - [`FORMAT` had other separators than MySQL's](format-had-other-separators.md)
 - [`LAST_INSERT_ID(NULL)` kept the old value](last-insert-id-of-null-kept-the-old-value.md)
 - [`LIKE` took any emoji for another](like-took-any-emoji-for-another.md)
@@ -713,6 +792,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [`undrop` brought back an earlier tenant's database](undrop-brought-back-an-earlier-tenant.md)
 - [`varve check` computed a column in another `sql_mode`](check-computed-a-column-in-another-sql-mode.md)
 - [`varve check` missed what backups need, and took a name for an ID](check-missed-what-backups-need-and-took-a-name-for-an-id.md)
+- [`varve doctor` blamed the store for its own time limit](doctor-blamed-the-store-for-its-own-time-limit.md)
 - [`varve doctor` passed a store that spoils large objects](doctor-passed-a-store-that-spoils-large-objects.md)
 - [`varve history` hid the past of a recovered database](history-hid-the-past-of-a-recovered-database.md)
 - [etcd's TLS settings were ignored](etcds-tls-settings-were-ignored.md)
