@@ -714,6 +714,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [An import loaded what an object had just replaced](an-import-loaded-what-an-object-had-replaced.md)
 - [An import trusted one listing of mydumper's directory](an-import-trusted-the-listing-of-a-directory.md)
 - [An old backup gave a name rows that it never had](an-old-backup-gave-a-name-rows-that-it-never-had.md)
+- [An old index on a `TIME` from text was trusted](an-old-index-on-a-time-from-text-was-trusted.md)
 - [An old unique index missed a duplicate](an-old-unique-index-missed-a-duplicate.md)
 - [An outage of the credentials' issuer ended a node for good](an-outage-of-the-credentials-issuer-ended-a-node-for-good.md)
 - [An undone drop of a temporary table did not reach the owner](an-undone-drop-of-a-temporary-table-did-not-reach-the-owner.md)

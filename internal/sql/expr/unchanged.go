@@ -35,7 +35,7 @@ func IsUnchanged(e Expr, column sql.Type) bool {
 		functions = numberKeepers
 	}
 	return !Contains(e, func(e Expr) bool {
-		if kindOf(e.Type()) == kindFloat || scaleOf(e.Type()) == maxScale || slices.ContainsFunc(e.Children(), isBytes) {
+		if kindOf(e.Type()) == kindFloat || scaleOf(e.Type()) == maxScale || slices.ContainsFunc(e.Children(), func(part Expr) bool { return isBytes(part) || parsesSpan(part.Type(), e.Type()) }) {
 			return true
 		}
 		switch e := e.(type) {
@@ -58,9 +58,14 @@ func (l *Like) mayHaveChanged() bool {
 	return !isLiteral || isBeyondASCII(pattern.Value) || strings.ContainsAny(l.matcher.escape, "%_")
 }
 
+// parsesSpan finds text that becomes a TIME, which is now read otherwise if it has nanoseconds or an exponent.
+func parsesSpan(from, to sql.Type) bool {
+	return kindOf(to) == kindSpan && (kindOf(from).isString() || kindOf(from) == kindJSON)
+}
+
 // isStoredOtherwise finds a time that may now be rounded into the next day, and a BIT that now gives its digits.
 func isStoredOtherwise(from, to sql.Type) bool {
-	return kindOf(to) == kindDate && (!kindOf(from).isTemporal() || hasFractionOfSecond(from)) || kindOf(from) == kindBit && kindOf(to).isString()
+	return parsesSpan(from, to) || kindOf(to) == kindDate && (!kindOf(from).isTemporal() || hasFractionOfSecond(from)) || kindOf(from) == kindBit && kindOf(to).isString()
 }
 
 // isRecased reports whether e is an UPPER or a LOWER that the previous release computed without regard to its collation.

@@ -130,7 +130,7 @@ func TestTheUsualIndexesOnExpressionsServeThroughoutAnUpgrade(t *testing.T) {
 		"lower(trim(s))": true, "j->>'$.a'": true, "cast(j->>'$.a' as char(9)) collate utf8mb4_bin": true, "json_value(j, '$.a')": true,
 		"if(d is null, s, null)": true, "coalesce(d, '2000-01-01')": true, "date(d)": true, "unhex(md5(concat(s, id + 1)))": true, "nullif(s, '')": true,
 		"locate('e', s)": false, "lower(regexp_replace(s, 'x*', 'y'))": false, "if(j, 1, 0)": false, "coalesce(f, 0)": false, "json_search(j, 'one', s)": false,
-		"not j": false, "s * j->'$.a'": false,
+		"not j": false, "cast(s as time(6))": false, "s * j->'$.a'": false,
 	} {
 		f, _ := newFixtureAt(t, version.OldestServed)
 		f.exec("create table t (id int primary key, s char(9), j json, d datetime, f float, g varbinary(99) as (" + expression + "), key (g))")
