@@ -27,3 +27,43 @@ func CheckMariaDBsJSON(definition []parse.Token) error {
 	}
 	return fmt.Errorf("it uses %s, which can answer otherwise in Varve than in MariaDB; --accept-mysql-json gives it MySQL's meaning", strings.Join(called, ", "))
 }
+
+// source is the kind of server whose database was dumped, as far as the dump has shown it.
+type source int
+
+const (
+	unknownSource source = iota
+	fromMySQL            // or from Varve
+	fromMariaDB
+)
+
+func (s *source) noteVersion(comment string) {
+	*s = fromMySQL
+	if strings.Contains(comment, "MariaDB") {
+		*s = fromMariaDB
+	}
+}
+
+// noteDefinition looks for a JSON column, which each server shows in its own way.
+func (s *source) noteDefinition(st statement, ts tokens) {
+	if strings.Contains(st.text, " CHECK (json_valid(`") {
+		*s = fromMariaDB
+	}
+	for i := 1; i < len(ts) && *s == unknownSource && st.kind == createsTable; i++ {
+		if ts[i].Is("json") && strings.HasPrefix(ts[i-1].Text, "`") {
+			*s = fromMySQL
+		}
+	}
+}
+
+// checkJSON does not guess: a definition passes only if it is sure to keep its meaning.
+func (s source) checkJSON(definition tokens) error {
+	changed := CheckMariaDBsJSON(definition)
+	switch {
+	case changed == nil, s == fromMySQL:
+		return nil
+	case s == unknownSource:
+		return fmt.Errorf("the dump does not say whether this is MySQL's or MariaDB's, and %w", changed)
+	}
+	return changed
+}

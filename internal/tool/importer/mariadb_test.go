@@ -17,3 +17,14 @@ func TestMariaDBsJSONFunctionsAreImportedOnlyIfAccepted(t *testing.T) {
 	f.must(f.newImport(importer.Config{AcceptMySQLsJSON: true}, path).Run(t.Context()))
 	f.must(f.newImport(importer.Config{Replace: true}, f.write("other.sql", "-- Server version\t8.4.2"+definitions)).Run(t.Context()))
 }
+
+func TestJSONFunctionsOfAnUnknownServerAreImportedOnlyIfAccepted(t *testing.T) {
+	f := newFixture(t)
+	const table = "CREATE TABLE `t` (`id` int(11), `o` text GENERATED ALWAYS AS (json_object('zz',`id`,'a',2)) STORED);\n"
+	path := f.write("shop.sql", table)
+	f.expectRefusal(f.newImport(importer.Config{}, path).Run(t.Context()), "shop.sql", 1)
+	named := f.write("named.sql", "CREATE TABLE `u` (`json` text COMMENT '`a` json');\n"+table)
+	f.expectRefusal(f.newImport(importer.Config{}, named).Run(t.Context()), "named.sql", 2)
+	f.must(f.newImport(importer.Config{AcceptMySQLsJSON: true}, path).Run(t.Context()))
+	f.must(f.newImport(importer.Config{Replace: true}, f.write("typed.sql", "CREATE TABLE `u` (`doc` json);\n"+table)).Run(t.Context()))
+}

@@ -172,19 +172,20 @@ func TestADirectoryIsListedUntilItStaysTheSame(t *testing.T) {
 
 func TestAnObjectThatHasJustBeenReplacedIsNotImportedAsItWas(t *testing.T) {
 	f := newFixture(t)
-	const lag = 2 * time.Second
+	const lag = 5 * time.Second
 	replaced := time.Now()
+	var begun atomic.Bool // however slow the machine, the import begins with the old object
 	current := func(string, int64) mockObject {
-		if time.Since(replaced) < lag {
+		if !begun.Load() || time.Since(replaced) < lag {
 			return mockObject{name: "shop.sql", text: "CREATE TABLE yesterday (n int);", etag: "a-2"}
 		}
 		return mockObject{name: "shop.sql", text: "CREATE TABLE today (n int);", etag: "b-2"}
 	}
 	im := f.newImport(importer.Config{}, "s3://dumps/shop.sql"+f.mockStore(func(int64) []mockObject { return []mockObject{current("", 0)} }, current))
 	im.ListingLag = lag
-	if err := im.Run(t.Context()); err == nil {
-		f.expect("show tables from shop", "today")
-	} else if !strings.Contains(err.Error(), "changed or replaced") {
-		t.Error(err)
+	begun.Store(true)
+	if err := im.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "changed or replaced") {
+		t.Errorf("got %v", err)
 	}
+	f.expectDatabases("")
 }

@@ -40,7 +40,8 @@ type script struct {
 
 	bulkLoading bulkLoading
 
-	fromMariaDB, acceptsMySQLsJSON bool
+	source            source
+	acceptsMySQLsJSON bool
 
 	// These have folded names.
 	mayExist map[string]bool // every table, and perhaps other words
@@ -80,7 +81,7 @@ func (sc *script) comment(at Place, text string) error {
 		}
 		sc.unmatched = at
 	case strings.HasPrefix(text, "-- Server version"):
-		sc.fromMariaDB = strings.Contains(text, "MariaDB")
+		sc.source.noteVersion(text)
 	case strings.HasPrefix(text, "-- Dump completed"):
 		sc.unmatched, sc.unrestored, sc.hasContent = Place{}, Place{}, true // the database may really have been empty
 	}
@@ -220,8 +221,8 @@ func (sc *script) statement(at Place, text string) (s statement, err error) {
 	if s.kind, err = sc.classify(&s, ts); err == nil && s.kind >= definition {
 		sc.filling, sc.uncommitted = "", Place{}
 		sc.hasContent = sc.hasContent || s.kind != databaseOptions
-		sc.fromMariaDB = sc.fromMariaDB || strings.Contains(text, " CHECK (json_valid(`") // as only MariaDB shows a JSON column
-		if changed := CheckMariaDBsJSON(ts); changed != nil && sc.fromMariaDB && !sc.acceptsMySQLsJSON {
+		sc.source.noteDefinition(s, ts)
+		if changed := sc.source.checkJSON(ts); changed != nil && !sc.acceptsMySQLsJSON {
 			return s, &BadInput{at, changed}
 		}
 	}
