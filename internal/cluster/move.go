@@ -163,7 +163,7 @@ func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.Databas
 // Move returns when a database is open on target. It then stays there until it
 // is moved again, closed as idle, or that node fails or drains.
 func (c *Cluster) Move(ctx context.Context, id base.DatabaseID, target rpc.ID) error {
-	_, err := adopt.Call(ctx, c.Peers, target, adoption{DB: id, Pinned: true, WarmLimit: warmLimit})
+	_, err := adopt.CallWhenHeard(ctx, c.Peers, target, adoption{DB: id, Pinned: true, WarmLimit: warmLimit})
 	if err == nil {
 		c.awaitListing(ctx, id, target)
 	}
@@ -281,7 +281,7 @@ func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner rpc.
 
 // Drain returns when a node has no database left, or with draining false, has it take them again.
 func (c *Cluster) Drain(ctx context.Context, node rpc.ID, draining bool) error {
-	_, err := drain.Call(ctx, c.Peers, node, draining)
+	_, err := drain.CallWhenHeard(ctx, c.Peers, node, draining)
 	return err
 }
 

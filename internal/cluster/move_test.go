@@ -41,3 +41,17 @@ func TestKillQueryStopsAMoveThatWaitsForAStatement(t *testing.T) {
 		t.Errorf("the CALL got %s", got)
 	}
 }
+
+func TestAMoveOrADrainWaitsForANodeThatIsBrieflySilent(t *testing.T) {
+	r := newRig(t, nil)
+	admin, onlooker := r.dial("a", "root@/"), r.dial("a", "root@/")
+	for _, call := range [][2]string{{"call varve.move('d', 'c')", "ok"}, {"call varve.drain('c')", "(c)"}} {
+		r.nodes["c"].inbound.Cut()
+		answered := admin.start(call[0])
+		eventually(t, "its silence is noticed", func() bool { return strings.Contains(onlooker.run("call varve.nodes()"), " down ") })
+		r.nodes["c"].inbound.Repair()
+		if got := <-answered; got != call[1] {
+			t.Errorf("%s got %s", call[0], got)
+		}
+	}
+}

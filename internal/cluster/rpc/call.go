@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/base/version"
 )
@@ -105,6 +106,18 @@ func (m Method[In, Out]) Call(ctx context.Context, n *Network, to ID, in In) (Ou
 		return reply.Result, failure
 	}
 	return reply.Result, nil
+}
+
+// CallWhenHeard is Call for a request that no other node could serve. It waits, for up to
+// ChaseLimit, for a peer that is silent, as a busy one may be for a moment.
+func (m Method[In, Out]) CallWhenHeard(ctx context.Context, n *Network, to ID, in In) (Out, error) {
+	for began := time.Now(); ; {
+		out, err := m.Call(ctx, n, to, in)
+		mayPass := errors.Is(err, ErrNotSent) && !errors.Is(err, version.ErrIncompatible) && n.Health(to) <= Silent
+		if !mayPass || time.Since(began) > ChaseLimit || clock.Sleep(ctx, n.pingEvery()) != nil {
+			return out, err
+		}
+	}
 }
 
 type remoteError struct {

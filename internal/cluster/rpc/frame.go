@@ -11,6 +11,8 @@ import (
 // A frame is | length uint32 | bytes |.
 const (
 	headerBytes = 4
+	// pingLength is no frame's length. It stands alone, and its reader passes over it.
+	pingLength = math.MaxUint32
 	// keptBytes is the largest buffer that is kept between frames.
 	keptBytes = 16 << 10
 )
@@ -20,6 +22,7 @@ type framer struct {
 	wire   io.ReadWriter
 	header [headerBytes]byte
 	buffer []byte
+	pinged bool // a ping has been read
 }
 
 func newFramer(wire io.ReadWriter) framer {
@@ -47,18 +50,34 @@ func (f *framer) Receive() ([]byte, error) { return f.ReceiveWithin(nil) }
 
 // ReceiveWithin is Receive, but first passes the frame's size to admit, which may wait for memory.
 func (f *framer) ReceiveWithin(admit func(bytes int) error) ([]byte, error) {
-	if _, err := io.ReadFull(f.wire, f.header[:]); err != nil {
+	size, err := f.nextLength()
+	if err != nil {
 		return nil, err
 	}
-	size := int(binary.LittleEndian.Uint32(f.header[:]))
 	if admit != nil {
 		if err := admit(size); err != nil {
 			return nil, err
 		}
 	}
 	frame := make([]byte, size)
-	_, err := io.ReadFull(f.wire, frame)
+	_, err = io.ReadFull(f.wire, frame)
 	return frame, err
+}
+
+func (f *framer) nextLength() (int, error) {
+	for {
+		if _, err := io.ReadFull(f.wire, f.header[:]); err != nil {
+			return 0, err
+		} else if length := binary.LittleEndian.Uint32(f.header[:]); length != pingLength {
+			return int(length), nil
+		}
+		f.pinged = true
+	}
+}
+
+func (f *framer) ping() error {
+	_, err := f.wire.Write(binary.LittleEndian.AppendUint32(nil, pingLength))
+	return err
 }
 
 // Discard skips the rest of a frame of so many bytes, which ReceiveWithin did not admit.

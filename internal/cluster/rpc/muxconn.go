@@ -60,7 +60,7 @@ type muxConn struct {
 
 func (n *Network) newMuxConn(conn *Conn) *muxConn {
 	t := &muxConn{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
-	t.pingEvery = n.cfg.FailureTimeout / heartbeatsPerFailureTimeout
+	t.pingEvery = n.pingEvery()
 	return t
 }
 
@@ -164,7 +164,7 @@ func (d *dialling) over() bool {
 
 func (n *Network) keepMuxConn(r route, d *dialling) {
 	var c *Conn
-	if c, d.err = n.Dial(n.closed, r.to, r.service); d.err != nil {
+	if c, d.err = n.dialHeard(n.closed, greeting{To: r.to, Service: r.service}); d.err != nil {
 		close(d.done)
 		return
 	}

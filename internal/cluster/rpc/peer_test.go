@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
@@ -228,4 +229,41 @@ func TestBothEndsCloseAMultiplexedConnectionThatAloneFallsSilent(t *testing.T) {
 	}()
 	within(t, "the caller has let go", failed)
 	within(t, "the other end has", abandoned)
+}
+
+func TestACallEndsIfItsConnectionAloneFallsSilent(t *testing.T) {
+	large := string(make([]byte, 100<<10))
+	for name, in := range map[string]string{"in the request": large, "in the reply": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			near, far := rpctest.Listener(t), rpctest.Listener(t)
+			wire := rpctest.NewWire(t, far.Addr().String())
+			a, b := listen(t, near, near.Addr().String(), rpctest.Key()), listen(t, far, wire.Address, rpctest.Key())
+			echo.Serve(b, func(context.Context, rpc.ID, string) (string, error) { return large, nil })
+			wire.LoseLarge()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := echo.CallWhenHeard(ctx, a, b.Self(), in); !errors.Is(err, rpc.ErrNoAnswer) || ctx.Err() != nil {
+				t.Errorf("got %v, and of the context %v", err, ctx.Err())
+			}
+		})
+	}
+}
+
+func TestALongCallIsNotTakenForASilentOne(t *testing.T) {
+	t.Parallel()
+	const failureTimeout = 2 * time.Second
+	start := func() *rpc.Network {
+		listener := rpctest.Listener(t)
+		n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(listener.Addr().String()), Key: rpctest.Key(), FailureTimeout: failureTimeout})
+		t.Cleanup(n.Close)
+		return n
+	}
+	a, b := start(), start()
+	echo.Serve(b, func(ctx context.Context, _ rpc.ID, in string) (string, error) {
+		return in, clock.Sleep(ctx, 4*failureTimeout)
+	})
+	if got, err := echo.CallWhenHeard(t.Context(), a, b.Self(), "x"); got != "x" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
 }

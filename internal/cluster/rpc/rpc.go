@@ -95,6 +95,8 @@ type greeting struct {
 	From, To ID
 	Via      ID `json:",omitempty"`
 	Service  string
+	// PingEvery, unless it is zero, asks for pings: see ping.go.
+	PingEvery time.Duration `json:",omitempty"`
 }
 
 // Listen answers peers on listener until Close.
@@ -192,6 +194,9 @@ func (n *Network) serve(c *Conn) {
 		return
 	}
 	defer h.open.RUnlock()
+	if hello.PingEvery > 0 && c.ping() == nil {
+		go c.keepPinging(hello.PingEvery)
+	}
 	if c.SendJSON(n.cfg.Self) != nil {
 		return
 	}
@@ -207,9 +212,18 @@ func (n *Network) admit(ctx context.Context, peer ID, service string) error {
 	return n.cfg.Admit(ctx, peer, service)
 }
 
-// Dial connects to a peer's service. The connection is closed if the peer fails. If the peer is
+// Dial connects to a peer's service. The connection is closed if it falls silent, or the peer fails. If the peer is
 // or falls silent, Dial fails without waiting for ctx.
 func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error) {
+	c, err := n.dialHeard(ctx, greeting{To: to, Service: service, PingEvery: n.pingEvery()})
+	if err == nil && c.pinged {
+		c.closeWhenSilent(n.pingEvery())
+	}
+	return c, err
+}
+
+func (n *Network) dialHeard(ctx context.Context, hello greeting) (*Conn, error) {
+	to := hello.To
 	if err := n.cfg.Self.Versions().CheckPeer(to.Versions()); err != nil {
 		return nil, fmt.Errorf("node %s: %w", to.Address(), err)
 	}
@@ -220,11 +234,12 @@ func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error
 		return nil, fmt.Errorf("node %s is %v", to, n.Health(to))
 	}
 	defer context.AfterFunc(heard, cancel)()
-	if err := n.admit(ctx, to, service); err != nil {
+	if err := n.admit(ctx, to, hello.Service); err != nil {
 		return nil, fmt.Errorf("node %s: %w", to, err)
 	}
 	defer time.AfterFunc(n.cfg.FailureTimeout, func() { n.Doubt(to) }).Stop()
-	c, err := n.dial(ctx, to, via, service)
+	hello.Via = via
+	c, err := n.greet(ctx, hello)
 	if err != nil {
 		n.Doubt(to)
 		return nil, fmt.Errorf("node %s: %w", to, err)
@@ -244,6 +259,12 @@ func connectTCP(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func (n *Network) dial(ctx context.Context, to, via ID, service string) (*Conn, error) {
+	return n.greet(ctx, greeting{To: to, Via: via, Service: service})
+}
+
+func (n *Network) greet(ctx context.Context, hello greeting) (*Conn, error) {
+	to, via := hello.To, hello.Via
+	hello.From = n.cfg.Self
 	socket, err := n.socketTo(ctx, to, via)
 	if err != nil {
 		return nil, err
@@ -251,13 +272,13 @@ func (n *Network) dial(ctx context.Context, to, via ID, service string) (*Conn, 
 	c := newConn(socket, tls.Client(&corkable{Conn: socket}, n.cfg.Key.tls))
 	c.via = via
 	stop := context.AfterFunc(ctx, c.Close)
-	if err = c.SendJSON(greeting{From: n.cfg.Self, To: to, Via: via, Service: service}); err == nil {
+	if err = c.SendJSON(hello); err == nil {
 		err = c.ReceiveJSON(&c.Peer)
 	}
 	if !stop() {
 		err = errors.New("no answer")
 	} else if err == nil && c.Peer == noSuchService {
-		err = fmt.Errorf("%w: its build, which supports %v, has no service %q", version.ErrIncompatible, to.Versions(), service)
+		err = fmt.Errorf("%w: its build, which supports %v, has no service %q", version.ErrIncompatible, to.Versions(), hello.Service)
 	} else if err == nil && c.Peer != to {
 		err = &Replaced{By: c.Peer}
 	}
