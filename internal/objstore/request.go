@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/contain"
 )
 
 type requestKind int
@@ -44,6 +45,17 @@ type request struct {
 	furthest int64
 	// firstRejected is zero unless the store has rejected a try.
 	firstRejected time.Time
+}
+
+// callContained returns a panic in the Bucket as an error. Copies of a request run on goroutines of their own, where one would end the node.
+// A panic in the Client itself is not caught here, since all tenants share its scheduler.
+func (r *request) callContained(ctx context.Context) (got reply) {
+	err := contain.Run(func() error {
+		got = r.call(ctx)
+		return got.err
+	})
+	got.err = err
+	return got
 }
 
 type reply struct {
@@ -84,7 +96,7 @@ func (c *Client) persist(ctx context.Context, r *request) reply {
 		}
 		start := time.Now()
 		got := c.try(ctx, r, t)
-		if got.answered() && !c.rejections.mayPass(ctx, r, got) {
+		if got.answered() && !c.rejections.mayPass(ctx, r, got) || errors.Is(got.err, contain.ErrPanicked) {
 			c.scheduler.leave(r, t)
 			return got
 		}
@@ -251,10 +263,10 @@ func (c *Client) sendHedge(ctx context.Context, r *request) reply {
 // call calls the Bucket, and tells the link how long the log had to wait.
 func (c *Client) call(ctx context.Context, r *request) reply {
 	if !r.isProbe() {
-		return r.call(c.awaitingDate(ctx))
+		return r.callContained(c.awaitingDate(ctx))
 	}
 	p := c.link.beginProbe(r.bytes)
-	got := r.call(c.awaitingDate(ctx))
+	got := r.callContained(c.awaitingDate(ctx))
 	// On a link that is full enough, every probe times out. The store is then still answering others.
 	timedOut := context.Cause(ctx) == errTimedOut || ctx.Err() == context.DeadlineExceeded
 	starved := timedOut && c.answeredLately(p.sent)

@@ -86,7 +86,7 @@ func (c *Client) sound(ctx context.Context, r *request) {
 		}
 	}
 	start := time.Now()
-	got := r.call(ctx)
+	got := r.callContained(ctx)
 	took := time.Since(start)
 	c.count(countBytesRead, int64(len(got.data)))
 	own := c.lags(r.kind)
@@ -110,7 +110,7 @@ func (c *Client) askForNothing(ctx context.Context) (stop func()) {
 			return
 		}
 		c.countSent(r)
-		if r.call(ctx).answered() {
+		if r.callContained(ctx).answered() {
 			c.silence.answered()
 		}
 	})

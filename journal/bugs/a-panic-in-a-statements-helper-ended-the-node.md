@@ -9,6 +9,7 @@ or the budgets, or that cut short a commit or a function named `...Locked`. That
 `TestTidy` lists every function of the statements' packages that starts a goroutine otherwise, and refuses a new one.
 
 We first meant to raise a worker's panic again in its waiter. But a job cleans up after an error, and not after a panic.
-The requests of the store's client still have no recovery, since all tenants share its scheduler.
+The store's client was at first left out, since all tenants share its scheduler. But its hedges and raced reads run the store's driver on goroutines of their own, for one statement.
+Every call of the driver is now contained, and its panic fails the request without a retry: `TestAPanicInTheBucketFailsOnlyItsRequest`. A panic in the scheduler on those goroutines still ends the process, as it should.
 
 Tests: `TestAPanicInAnyPartOfAPipelineFailsOnlyTheJob` and `TestAPanicInSharedStateEndsTheProcess`. No input that panics there is known, so they plant one. A statement pays one more call.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/varvedb/varve/internal/base/contain"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -42,7 +43,7 @@ func DeleteEach(ctx context.Context, names []string, remove func(name string) er
 	for range min(deleters, len(names)) {
 		running.Go(func() {
 			for name := range left {
-				if !note(name, remove(name)) {
+				if !note(name, contain.Run(func() error { return remove(name) })) {
 					return
 				}
 			}
