@@ -95,7 +95,7 @@ documented 1205 and 50001. With a timeout of 3 s and the same pauses, every scen
 
 ## Two failures at a load of over 200
 
-Both came under `-race`, on 32 cores that much other work was sharing. Neither test has been changed, and neither cause has been fixed.
+Both came under `-race`, on 32 cores that much other work was sharing. Both causes have been fixed, and neither test has been changed.
 
-- **`TestClusterRestoresBranchesAndReadsThePast`.** A starved node was silent for under a second, and a move to it failed at once, with 1105. A move could wait briefly for a silent target.
-- **`TestAnAccountThatKeepsEndingNodesIsHeldOff`.** A restart and two commands took longer than the 30 s suspension that they were to show.
+- **`TestClusterRestoresBranchesAndReadsThePast`.** A starved node was silent for under a second, and a move to it failed at once, with 1105. A move [now waits](bugs/a-move-failed-at-once-if-its-target-was-briefly-silent.md).
+- **`TestAnAccountThatKeepsEndingNodesIsHeldOff`.** A restart and two commands took longer than the 30 s suspension that they were to show. It [now outlasts a restart](bugs/a-suspension-ended-before-its-node-was-back.md).

@@ -3,7 +3,10 @@
 A review found that a program which kills large processes could end every node, one after another, for one retried statement. Each death looked like any `kill -9`.
 
 Such a killer can strike only while a process is growing larger than it has ever been. So a death within 2 s of a new peak now counts against a suspect
-that holds an eighth of the process's memory, and at least 64 MiB. Two in a row suspend its shape for 30 s.
+that holds an eighth of the process's memory, and at least 64 MiB.
 
-The cost: two kills by hand, each at just such a moment of the same retried statement, do the same. No node can tell those apart.
-Test: `TestKillsCountOnlyAgainstAStatementThatWasSwellingItsNode`.
+At first two in a row suspended its shape for 30 s, and a review found that two kills by hand then suspended a harmless query. The two cases send the same signal to the same process at the same size,
+so only a further try tells them apart, and that may cost a node. The cluster now takes that risk while it has a node to spare: it takes four such deaths, or two on a node that has no other in touch.
+
+The cost: a killer ends up to four processes, if they restart meanwhile. And four kills by hand, or two that leave one node, each at just such a moment of the same statement, still suspend it for 30 s.
+Tests: `TestKillsCountOnlyAgainstAStatementThatWasSwellingItsNode` and `TestTwoDoubtfulKillsSuspendAStatementOnlyOnTheLastNode`.

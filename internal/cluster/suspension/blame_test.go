@@ -25,8 +25,8 @@ func (n *doomed) reach(mib int64) {
 	time.Sleep(time.Second)
 }
 
-// heldAfter returns what is suspended when so many nodes have died after the same events.
-func heldAfter(t *testing.T, deaths int, events func(*doomed)) string {
+// heldAfter returns what is suspended when so many nodes have died after the same events, and so many are left.
+func heldAfter(t *testing.T, deaths, left int, events func(*doomed)) string {
 	l := ledger{}
 	for i := range deaths {
 		synctest.Test(t, func(*testing.T) {
@@ -39,7 +39,7 @@ func heldAfter(t *testing.T, deaths int, events func(*doomed)) string {
 			l.merge(record{Node: rpc.ID(fmt.Sprint("id@", i)), Dead: true, Suspects: r.Suspects, at: epoch.Add(time.Duration(i) * time.Minute)}, epoch)
 		})
 	}
-	return held(l, time.Duration(deaths-1)*time.Minute)
+	return listed(l.judge(epoch.Add(time.Duration(deaths-1)*time.Minute), left == 1))
 }
 
 func TestAShortageIsNotBlamedOnABystander(t *testing.T) {
@@ -56,11 +56,19 @@ func TestAShortageIsNotBlamedOnABystander(t *testing.T) {
 		n.reach(1000)
 	}
 	for name, events := range map[string]func(*doomed){"an older": older, "a newer": newer} {
-		if got := heldAfter(t, 2, events); got != "u x 40m30s" {
+		if got := heldAfter(t, 2, 2, events); got != "u x 40m30s" {
 			t.Errorf("beside %s statement, held: %s", name, got)
 		}
 	}
-	if got := heldAfter(t, 4, older); !strings.Contains(got, "v report 30s") {
+	if got := heldAfter(t, 4, 2, older); got != "u x 24h0m0s" {
+		t.Errorf("after four deaths with one cause, held: %s", got)
+	}
+	shields := []string{"u@%", "u@%", "w@%", "w@%"} // each is suspended after two deaths
+	hiding := func(n *doomed) {
+		n.u.account, shields = shields[0], shields[1:]
+		older(n)
+	}
+	if got := heldAfter(t, 4, 2, hiding); !strings.Contains(got, "v report 30s") {
 		t.Errorf("a statement can hide behind others for ever; held: %s", got)
 	}
 }
@@ -68,18 +76,21 @@ func TestAShortageIsNotBlamedOnABystander(t *testing.T) {
 func TestKillsCountOnlyAgainstAStatementThatWasSwellingItsNode(t *testing.T) {
 	for _, test := range []struct {
 		name           string
-		deaths         int
+		deaths, left   int
 		heldMiB        int64
 		before, during []int64
 		want           string
 	}{
-		{"it was", 2, 200, nil, []int64{300, 600}, "u x 30s"},
-		{"only once", 1, 200, nil, []int64{300, 600}, ""},
-		{"it held little", 2, 20, nil, []int64{300, 600}, ""},
-		{"the growth had ended", 2, 200, nil, []int64{600, 600, 600}, ""},
-		{"the node had been larger", 2, 200, []int64{700, 100}, []int64{300, 600}, ""},
+		{"it was", 2, 1, 200, nil, []int64{300, 600}, "u x 30s"},
+		{"with nodes to spare, two kills may have been by hand", 2, 2, 100, nil, []int64{300}, ""},
+		{"and so may three", 3, 2, 200, nil, []int64{300, 600}, ""},
+		{"but four are too many", 4, 2, 200, nil, []int64{300, 600}, "u x 30s"},
+		{"only once", 1, 1, 200, nil, []int64{300, 600}, ""},
+		{"it held little", 2, 1, 20, nil, []int64{300, 600}, ""},
+		{"the growth had ended", 2, 1, 200, nil, []int64{600, 600, 600}, ""},
+		{"the node had been larger", 2, 1, 200, []int64{700, 100}, []int64{300, 600}, ""},
 	} {
-		got := heldAfter(t, test.deaths, func(n *doomed) {
+		got := heldAfter(t, test.deaths, test.left, func(n *doomed) {
 			for _, mib := range test.before {
 				n.reach(mib)
 			}

@@ -140,3 +140,20 @@ func TestEveryNodeIsWitnessed(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoDoubtfulKillsSuspendAStatementOnlyOnTheLastNode(t *testing.T) {
+	var all members
+	other, m := all.join(t), all.join(t)
+	for _, ago := range []time.Duration{4 * time.Second, 0} {
+		r := swelled(death(ago.String(), 0, "u x"))
+		r.Ago = ago - time.Hour // so that no suspension lapses during the test
+		m.mergeLedger([]record{r})
+	}
+	if holds := m.Holds(); holds != nil {
+		t.Errorf("with a node to spare: %v", holds)
+	}
+	other.cfg.Peers.Close()
+	eventually(t, "the last node refuses the statement", func() bool { return len(m.Holds()) == 1 })
+	all.join(t)
+	eventually(t, "it may be tried again", func() bool { return m.Holds() == nil })
+}

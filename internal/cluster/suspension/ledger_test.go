@@ -55,10 +55,12 @@ func outOfMemory(r record) record {
 	return r
 }
 
-// held lists each suspension as its account, the shape or * for all, and its length.
-func held(l ledger, at time.Duration) string {
+// held lists each suspension on a cluster's last node as its account, the shape or * for all, and its length.
+func held(l ledger, at time.Duration) string { return listed(l.judge(epoch.Add(at), true)) }
+
+func listed(v *verdict) string {
 	var list []string
-	for _, h := range l.judge(epoch.Add(at)).holds() {
+	for _, h := range v.holds() {
 		shape := h.Statement
 		if h.WholeAccount {
 			shape = "*"
@@ -77,27 +79,29 @@ func TestWhatIsSuspended(t *testing.T) {
 		want    string // just after the last
 	}{
 		{"one death", []record{outOfMemory(death("a", 0, "u x"))}, ""},
-		{"one crash", []record{death("a", 0, "u x")}, "u x 30s"},
+		{"one crash", []record{death("a", 0, "u x")}, "u x 5m0s"},
 		{"one death, two statements", []record{swelled(death("a", 0, "u x", "u y"))}, ""},
 		{"a retry ends a second node", []record{swelled(death("a", 0, "u x", "v y")), swelled(death("b", 5*s, "u x", "w y"))}, "u x 30s"},
-		{"and later a third", []record{death("a", 0, "u x"), death("b", 5*s, "u x"), death("c", m, "u x")}, "u x 4m30s"},
+		{"and later a third", []record{death("a", 0, "u x"), death("b", 5*s, "u x"), death("c", m, "u x")}, "u x 5m0s"},
+		{"and a fourth", []record{death("a", 0, "u x"), death("b", 5*s, "u x"), death("c", m, "u x"), death("d", 7*m, "u x")}, "u x 40m30s"},
 		{"both ran out of memory", []record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", 5*s, "u x"))}, "u x 40m30s"},
 		{"the window opens when the suspension ends",
 			[]record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", m, "u x")), outOfMemory(death("c", 50*m, "u x"))}, "u x 24h0m0s"},
 		{"two kills or power cuts", []record{killed(death("a", 0, "u x")), killed(death("b", 18*s, "u x"))}, ""},
 		{"three power cuts", []record{killed(death("a", 0, "u x")), killed(death("b", m, "u x")), killed(death("c", 2*m, "u x"))}, ""},
 		{"two kills", []record{killed(death("a", 0, "u x")), killed(death("b", 5*s, "u x"))}, ""},
-		{"a crash, then a kill", []record{death("a", 0, "u x"), killed(death("b", 30*s, "u x"))}, ""},
+		{"a crash, then a kill", []record{death("a", 0, "u x"), killed(death("b", 5*m, "u x"))}, ""},
 		{"four kills, different statements",
 			[]record{killed(death("a", 0, "u x")), killed(death("b", m, "u y")), killed(death("c", 2*m, "u z")), killed(death("d", 3*m, "u w"))}, ""},
 		{"two machines fail together", []record{swelled(death("a", 0, "u x")), swelled(death("b", s/2, "u x"))}, ""},
-		{"two deaths, far apart", []record{death("a", 0, "u x"), swelled(death("b", 16*m, "u x"))}, ""},
+		{"two deaths, far apart", []record{swelled(death("a", 0, "u x")), swelled(death("b", 16*m, "u x"))}, ""},
+		{"a death long after a suspension", []record{death("a", 0, "u x"), swelled(death("b", 20*m+30*s, "u x"))}, ""},
 		{"two deaths, different statements", []record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", m, "u y"))}, ""},
-		{"three crashes, different statements", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z")}, "u z 30s"},
-		{"four", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z"), death("d", 30*m, "u w")}, "u * 30s, u w 30s"},
+		{"three crashes, different statements", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z")}, "u z 5m0s"},
+		{"four", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z"), death("d", 30*m, "u w")}, "u * 5m0s, u w 5m0s"},
 		{"three shortages, different statements",
 			[]record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", 10*m, "u y")), outOfMemory(death("c", 20*m, "u z"))}, "u * 40m30s"},
-		{"a failure between two crashes", []record{death("a", 0, "u x"), death("b", m), death("c", 2*m, "u x")}, "u x 30s"},
+		{"a failure between two crashes", []record{death("a", 0, "u x"), death("b", m), death("c", 2*m, "u x")}, "u x 5m0s"},
 		{"a failure between two shortages", []record{outOfMemory(death("a", 0, "u x")), death("b", m), outOfMemory(death("c", 2*m, "u x"))}, "u x 40m30s"},
 		{"many deaths with no suspect", []record{death("a", 0), death("b", m), death("c", 2*m), death("d", 3*m)}, ""},
 		{"the first node was only paused", []record{death("a", 0, "u x"), swelled(death("b", m, "u x")), refuted}, ""},
@@ -124,7 +128,7 @@ func TestAnAttackerEndsFewNodesInADay(t *testing.T) {
 			if test.varies {
 				shape = fmt.Sprint("x", deaths)
 			}
-			if hold := l.judge(epoch.Add(at)).holdOn("u@%", shape); hold != nil {
+			if hold := l.judge(epoch.Add(at), false).holdOn("u@%", shape); hold != nil {
 				at = hold.Until.Sub(epoch)
 				continue
 			}
@@ -142,10 +146,10 @@ func TestAnAttackerEndsFewNodesInADay(t *testing.T) {
 func TestAReleaseForgetsOnlyTheDeathsSoFar(t *testing.T) {
 	const s = time.Second
 	l := ledgerOf(death("a", 0, "u x", "v x"), death("b", 5*s, "u x", "v x"))
-	if released := l.release("u"); !slices.Equal(released, []string{"u@%"}) || held(l, 20*s) != "v x 30s" {
+	if released := l.release("u"); !slices.Equal(released, []string{"u@%"}) || held(l, 20*s) != "v x 5m0s" {
 		t.Fatalf("released %q, and %q is held", released, held(l, 20*s))
 	}
-	for i, want := range []string{"v x 30s", "u x 30s, v x 30s"} {
+	for i, want := range []string{"v x 5m0s", "u x 30s, v x 5m0s"} {
 		l.merge(swelled(death(fmt.Sprint("c", i), time.Duration(2+i)*5*s, "u x")), epoch)
 		if got := held(l, 20*s); got != want {
 			t.Errorf("after %d more deaths, %q is held", i+1, got)
@@ -175,7 +179,7 @@ func TestTheLedgerIsBoundedAndKeepsAccusations(t *testing.T) {
 	for i := range 2 * maxRecords {
 		l.merge(death(fmt.Sprint(i), time.Hour), epoch)
 	}
-	if len(l) != maxRecords || held(l, time.Minute) != "u x 30s" {
+	if len(l) != maxRecords || held(l, time.Minute) != "u x 5m0s" {
 		t.Errorf("it has %d records, and holds %q", len(l), held(l, time.Minute))
 	}
 }

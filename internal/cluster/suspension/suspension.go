@@ -171,8 +171,10 @@ func (m *Monitor) editLedger(edit func(ledger) bool) {
 		m.ledger[self] = record{Node: self, Seq: m.seq, at: time.Now()}
 		m.advanceLocked() // so that every later report outranks the refutation
 	}
-	m.verdict.Store(m.ledger.judge(time.Now()))
+	m.verdict.Store(m.ledger.judge(time.Now(), m.isLastNodeLocked()))
 }
+
+func (m *Monitor) isLastNodeLocked() bool { return len(m.acked) == 0 }
 
 func (m *Monitor) advanceLocked() {
 	m.seq++
@@ -189,7 +191,10 @@ func (m *Monitor) sampleLoop() {
 			return
 		case <-ticker.C:
 		}
-		m.editLedger(func(l ledger) bool { return l.expire(time.Now()) || m.verdict.Load().lapsed(time.Now()) })
+		m.editLedger(func(l ledger) bool {
+			v := m.verdict.Load()
+			return l.expire(time.Now()) || v.lapsed(time.Now()) || v.lastNode != m.isLastNodeLocked()
+		})
 		current := m.verdict.Load()
 		for t := range m.trackers.Range {
 			t.(*Tracker).sample(current)

@@ -14,9 +14,12 @@ import (
 // is what stops an account that goes on ending nodes.
 const (
 	weightBesideShortage = 1
-	weightSwelled        = 2
-	weightCrash          = 2
-	weightShortOfMemory  = 4
+	// A kill by hand during a large query looks just like a kill for its size. So that weighs
+	// little while the cluster can afford to find out, and more once the next would end its last node.
+	weightSwelled           = 1
+	weightSwelledAtLastNode = 2
+	weightCrash             = 2
+	weightShortOfMemory     = 4
 
 	// window is the longest time from one death, or from the end of the suspension that it
 	// caused, to a death that counts as the next in a row.
@@ -25,6 +28,9 @@ const (
 	// A suspension lasts firstHold, times holdGrowth for each unit of weight above its threshold.
 	firstHold  = 30 * time.Second
 	holdGrowth = 3
+	// leastProvenHold is for a suspension that rests on a crash report, and so is no guess. It must outlast a slow
+	// restart, or a client that retries would end the next node before the last is back.
+	leastProvenHold = 5 * time.Minute
 )
 
 // rule says which deaths in a row lead to a suspension.
@@ -45,6 +51,7 @@ var rules = [...]rule{
 type verdict struct {
 	held      map[string][]*Hold // by account; one of the whole account comes first
 	strikes   map[strike]bool
+	lastNode  bool      // it was reached by a node that had no other in touch
 	waryUntil time.Time // the end of the window after the latest death
 }
 
@@ -58,7 +65,8 @@ type timedStrike struct {
 	strike
 	began, died time.Time
 	weight      int
-	proven      bool // by a crash report
+	proven      bool   // by a crash report
+	likelier    string // if it was only beside a shortage, the account of the likeliest cause
 }
 
 // run is a series of one account's strikes in a row.
@@ -68,8 +76,8 @@ type run struct {
 }
 
 // judge decides what is suspended.
-func (l ledger) judge(now time.Time) *verdict {
-	v := &verdict{held: map[string][]*Hold{}, strikes: map[strike]bool{}}
+func (l ledger) judge(now time.Time, lastNode bool) *verdict {
+	v := &verdict{lastNode: lastNode, held: map[string][]*Hold{}, strikes: map[strike]bool{}}
 	byAccount := map[string][]timedStrike{}
 	for _, r := range l {
 		if !r.Dead || r.expired(now) {
@@ -79,10 +87,10 @@ func (l ledger) judge(now time.Time) *verdict {
 			v.waryUntil = until
 		}
 		for _, s := range r.Suspects {
-			if s.weight() == 0 || slices.Contains(r.Released, s.Account) {
+			if s.weight(lastNode) == 0 || slices.Contains(r.Released, s.Account) {
 				continue
 			}
-			timed := timedStrike{strike{r.Node, s.Account, s.Shape}, r.at.Add(-s.Age), r.at, s.weight(), s.Crashed}
+			timed := timedStrike{strike{r.Node, s.Account, s.Shape}, r.at.Add(-s.Age), r.at, s.weight(lastNode), s.Crashed, r.likelierThan(s)}
 			v.strikes[timed.strike] = true
 			byAccount[s.Account] = append(byAccount[s.Account], timed)
 		}
@@ -95,13 +103,22 @@ func (l ledger) judge(now time.Time) *verdict {
 	return v
 }
 
+func (r record) likelierThan(s suspect) (account string) {
+	if i := slices.IndexFunc(r.Suspects, func(s suspect) bool { return s.ShortOfMemory }); i >= 0 && s.BesideShortage {
+		return r.Suspects[i].Account
+	}
+	return ""
+}
+
 // weight is zero for a statement that was merely running, such as earlier builds report.
-func (s suspect) weight() int {
+func (s suspect) weight(lastNode bool) int {
 	switch {
 	case s.ShortOfMemory:
 		return weightShortOfMemory
 	case s.Crashed:
 		return weightCrash
+	case s.Swelled && lastNode:
+		return weightSwelledAtLastNode
 	case s.Swelled:
 		return weightSwelled
 	case s.BesideShortage:
@@ -156,14 +173,24 @@ func (r rule) continues(earlier run, s timedStrike) bool {
 
 // holdAfter returns the length of the suspension that a run earns, which may be zero. A shape that is proven fatal gets no second try.
 func (r rule) holdAfter(run run) time.Duration {
-	if (len(run.strikes) < r.deaths || run.weight < r.weight) && (r.wholeAccount || !run.last().proven) {
+	if (len(run.strikes) < r.deaths || run.weight < r.weight) && (r.wholeAccount || !run.last().proven) || run.explainedByAnother() {
 		return 0
 	}
 	length := firstHold
 	for range run.weight - r.weight {
 		length = min(length*holdGrowth, recordLife)
 	}
+	if run.last().proven {
+		return max(length, leastProvenHold)
+	}
 	return length
+}
+
+// explainedByAnother reports whether one account was the likelier cause of every death. That account
+// is suspended first, and only a death without it shows that the guess was wrong.
+func (r run) explainedByAnother() bool {
+	account := r.last().likelier
+	return account != "" && !slices.ContainsFunc(r.strikes, func(s timedStrike) bool { return s.likelier != account })
 }
 
 func (r run) last() timedStrike { return r.strikes[len(r.strikes)-1] }
