@@ -6,4 +6,6 @@
 - **Fix.** What Varve ignores is left out of the feed. The others get 1235 while the feed is on.
 - **Test.** `TestFeedTellsAReplicaAllThatItNeeds` and `TestFeedRefusesWhatAReplicaWouldComputeOtherwise`.
 - **Cost.** More refusals with the feed on, each with a way round.
-- **Still open.** InnoDB refuses a row of over 8 KB of fixed columns, which MyISAM took. To keep the engine would stop the replica at any transaction that mixes the two, which is commoner.
+- **A regression.** InnoDB refuses a table of over 8 KB of fixed columns, which MyISAM took, so leaving the engine out stopped the replica there. A review found that. To keep the engine would stop the replica at any transaction that mixes the two, which is commoner.
+  So while the feed is on, a table that InnoDB would refuse gets 1235, whatever engine it names. `TestFeedRefusesJustTheTablesThatAreTooWideForAReplica` finds MySQL's limit beside each type, and requires the same byte of Varve.
+  The sum is that of InnoDB's default row format, and says nothing of single rows.

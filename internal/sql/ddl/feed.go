@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/binlog"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -123,4 +124,9 @@ func (e *edit) refuseOtherLiterals() {
 		replaced := connection == sql.CharacterSet_utf8mb3 && strings.ContainsFunc(texts, func(r rune) bool { return utf8.RuneLen(r) == utf8.UTFMax })
 		e.refuseIf(unconverted || replaced, "the text in the definition of "+c.Name, "use SET NAMES utf8mb4")
 	}
+}
+
+// refuseWideRows leaves alone a table that was too wide already, which a replica can only have in another engine.
+func (e *edit) refuseWideRows() {
+	e.refuseIf(!must(binlog.FitsInnoDB(e.To)) && must(binlog.FitsInnoDB(e.from)), "rows that are too wide for InnoDB", "use VARCHAR for CHAR, or fewer columns")
 }

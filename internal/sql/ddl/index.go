@@ -310,4 +310,5 @@ func (e *edit) checkIndexes() {
 			c.Default = ""
 		}
 	}
+	e.refuseWideRows() // only now is it known which columns may be NULL
 }
