@@ -134,6 +134,11 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	// Journal: journal/clocks.md.
 	flags.BoolVar(&options.askNTP, "ask-ntp", clock.MayAskNTP(), "prefer this machine's clock to the store's while the kernel says that NTP keeps it; "+
 		"off by default under a systemd unit that filters system calls")
+	// Gain: no request waits for a witness, which costs a trip to a peer or, on a node that has none, to the store.
+	// Off because a machine that is frozen with its clocks stopped would then answer stale reads, and admit dropped accounts.
+	// Turn it on if the monotonic clock runs through every pause, as it does on bare metal.
+	// Journal: journal/a-lease-timed-by-a-witness.md.
+	flags.BoolVar(&options.TrustClock, "trust-clock", false, "answer without asking a peer or the store for the time; safe only if this machine's monotonic clock runs through every pause")
 	options.cluster.addFlags(flags)
 	flags.DurationVar(&options.longQueryTime, "long-query-time", variable.DefaultSlowAfter, "how long a statement of this node's clients may take before it is logged as slow")
 	// Gain: an account with SUPER cannot send the data anywhere else, nor have a node open any other address or directory. Not measured.
@@ -167,6 +172,7 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	if options.askNTP && cfg.Clock == nil {
 		cfg.Clock = clock.NTP{}
 	}
+	cfg.TrustClock = cfg.TrustClock || strings.HasPrefix(options.store, "file://") // any successor would be frozen too
 	cfg.RootPassword = os.Getenv(rootPasswordVariable)
 	log := newLogQueue(os.Stderr)
 	defer log.flush()

@@ -136,6 +136,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.running, c.stop = context.WithCancel(context.Background())
 	c.startProver() // before any node can find this one in the directory
 	askStanding.Serve(c.Peers, c.tellStanding)
+	c.Peers.Handle(clockService, c.tellTime)
 	// Until Serve, others give this node nothing.
 	cfg.Self.Draining, cfg.Self.Starting = true, true
 	cfg.Etcd.Patience = etcdPatience * cfg.FailureTimeout
@@ -177,6 +178,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.workers.Go(c.compareLoop)
 	c.workers.Go(c.beaconLoop)
 	c.workers.Go(c.numberLoop)
+	c.workers.Go(c.timekeeperLoop)
 	return c, nil
 }
 

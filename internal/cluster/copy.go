@@ -33,8 +33,8 @@ const (
 const cureForCopy = "if the cluster's nodes are gone for good and this store is to replace theirs, use a new --etcd-prefix"
 
 // needsNoProof lists the proof itself, and what it takes to relieve a node that has lost the store, and so can prove
-// nothing. These carry no data: at worst, a false answer closes a database or causes a takeover.
-var needsNoProof = []string{string(kin.Contest), string(kin.Exchange), string(askStoreWorks), string(askHolds), string(evict)}
+// nothing. These carry no data: at worst, a false answer closes a database or causes a takeover. Any node can tell the time.
+var needsNoProof = []string{clockService, string(kin.Contest), string(kin.Exchange), string(askStoreWorks), string(askHolds), string(evict)}
 
 // Ousted ends if this node proves to have a copy of the cluster's store. It must then be closed, and its cause says why.
 func (c *Cluster) Ousted() context.Context { return c.ousted }

@@ -58,6 +58,7 @@ type Client struct {
 	misses       *missCounts
 	stragglers   *stragglers
 	clock        *clock.Checked
+	witness      *clock.Witness
 	syncTurn     chan struct{} // held while asking the store for the time
 	tenant, root *tenant
 	fallback     Fallback // of this view; mostly nil
@@ -69,13 +70,15 @@ func NewClient(b Bucket, cfg Config) *Client {
 		cfg.Seed = rand.Uint64()
 	}
 	root := newTenant()
-	return &Client{
+	c := &Client{
 		bucket: b, scheduler: newScheduler(cfg.Seed, cfg.RacedReads), silence: &silence{start: time.Now()}, tenant: root, root: root,
 		outages: new(outages), link: newLink(), misses: new(missCounts), stragglers: newStragglers(), writeStall: &silence{start: time.Now()},
 		readStall: &silence{start: time.Now()}, badReads: &silence{start: time.Now()}, throttledAt: new(atomic.Pointer[time.Time]),
 		rejections: &rejections{patience: cfg.RejectionPatience, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))},
 		clock:      clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
 	}
+	c.witness = c.newWitness()
+	return c
 }
 
 // For returns a view that has its own Stats, takes turns with other tenants when

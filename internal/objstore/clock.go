@@ -122,20 +122,21 @@ func (c *Client) askTime(ctx context.Context) error {
 
 type sentKey struct{}
 
-// sent is when a request was handed to the Bucket, and by which clock.
+// sent is when a request was handed to the Bucket, and by which Client.
 type sent struct {
-	clock *clock.Checked
-	at    clock.Instant
+	by *Client
+	at clock.Instant
 }
 
 func (c *Client) awaitingDate(ctx context.Context) context.Context {
-	return context.WithValue(ctx, sentKey{}, sent{c.clock, c.clock.Now()})
+	return context.WithValue(ctx, sentKey{}, sent{c, c.clock.Now()})
 }
 
 // ReportDate is for a Bucket to call, with a request's context, when the reply tells the
 // store's time of day. The date may have been rounded down to a second.
 func ReportDate(ctx context.Context, date time.Time) {
 	if s, ok := ctx.Value(sentKey{}).(sent); ok {
-		s.clock.Observe(date, s.at)
+		s.by.clock.Observe(date, s.at)
+		s.by.overhearDate(ctx, date, s.at)
 	}
 }

@@ -90,9 +90,12 @@ type Config struct {
 	StopPatience time.Duration
 	// StartPatience is how long a node that is starting bears the store's rejections. Zero means 20 s.
 	StartPatience time.Duration
-	Cluster       ClusterConfig
-	Clock         clock.Clock // the machine's, unless a test gives another
-	Logger        *slog.Logger
+	// TrustClock has the node time its leases by its own clock alone.
+	// Off by default: see --trust-clock in cmd/varve/serve.go.
+	TrustClock bool
+	Cluster    ClusterConfig
+	Clock      clock.Clock // the machine's, unless a test gives another
+	Logger     *slog.Logger
 }
 
 func (c Config) sharing() *sharedlog.Config {
@@ -158,6 +161,9 @@ func Start(ctx context.Context, cfg Config) (*Process, error) {
 		Clock: cfg.Clock, RacedReads: float64(cfg.RacedReads), RejectionPatience: rejectionPatience, Logger: cfg.Logger,
 	})
 	p.onClose(p.store.Close)
+	if !cfg.TrustClock {
+		p.onClose(p.store.Clock().Convene(p.store.Witness()))
+	}
 	p.startSilenceProbe()
 	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
 	p.logins = account.NewThrottle(p.cfg.Logger)

@@ -129,7 +129,7 @@ func (p *Process) forAdmins(pages, unconfirmedPages http.Handler) http.Handler {
 			p.explainNotReady(w)
 			return
 		}
-		confirmed := p.webLogins.current(p.engine.Sync)
+		confirmed := p.webLogins.current(p.engine.SyncForLogin)
 		switch {
 		case !p.admit(w, r):
 		case confirmed:

@@ -35,6 +35,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/txn/contention"
 	"github.com/varvedb/varve/internal/txn/lock"
@@ -137,6 +138,9 @@ type Options struct {
 	// Client, if it is not nil, is the connection that the transaction is for. Only
 	// a transaction that has one can fail with ErrShed.
 	Client *Client
+	// Witnessed says that the caller has awaited a clock.Panel since the request that begins the transaction arrived. No freeze
+	// can then have kept from it a commit that was acknowledged before that. Otherwise each Confirm asks a witness.
+	Witnessed bool
 	// LockTimeout bounds each wait for a lock.
 	LockTimeout time.Duration
 	// StoreTimeout bounds each wait for the store.
@@ -276,7 +280,12 @@ func (t *Txn) ConfirmLease(ctx context.Context) error {
 
 func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 	// This ends every statement and seldom waits, so try first without setting a timer.
-	if t.m.source.Confirm(noWait, seq) == nil {
+	if t.opts.Witnessed {
+		if t.m.source.Confirm(witnessedNoWait, seq) == nil {
+			return nil
+		}
+		ctx = clock.Witnessed(ctx)
+	} else if t.m.source.Confirm(noWait, seq) == nil {
 		return nil
 	}
 	began := time.Now()
@@ -288,6 +297,8 @@ func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 	defer cancel()
 	return t.m.source.Confirm(ctx, seq)
 }
+
+var witnessedNoWait = clock.Witnessed(noWait)
 
 var noWait = func() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -75,6 +75,7 @@ type Status struct {
 // interval's midpoint is used, unless NTP keeps the machine's time: see ntp.go. Checked does no I/O, and is safe for concurrent use.
 type Checked struct {
 	machine Clock
+	panel   Panel
 	belief  atomic.Pointer[belief]  // nil until the store has told its time
 	verdict atomic.Pointer[verdict] // the latest
 

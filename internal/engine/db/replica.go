@@ -36,7 +36,7 @@ type Replica struct {
 	stats  struct{ reads, passed, questions atomic.Uint64 }
 
 	askLease LeaseAsker
-	leaseEnd atomic.Int64 // a clock.Instant: see replicalease.go
+	lease    atomic.Pointer[lentLease]
 
 	current *version // belongs to followLoop; nil unless the standby's present memtable has been read
 

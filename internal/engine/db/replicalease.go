@@ -24,14 +24,24 @@ func (d *DB) LeaseLeft() time.Duration {
 // AskLeaseWith lets transactions outlast the lease that they began under. Call it before any Snapshot.
 func (r *Replica) AskLeaseWith(ask LeaseAsker) { r.askLease = ask }
 
+// lentLease is how much of the owner's lease was left at some moment after the replica asked.
+type lentLease struct {
+	asked clock.Instant
+	left  time.Duration
+}
+
 func (r *Replica) noteLease(asked clock.Instant, left time.Duration) {
-	r.leaseEnd.Store(int64(asked.Add(left)))
+	r.lease.Store(&lentLease{asked, left})
 }
 
 // Confirm is DB.Confirm. All that a replica has is durable, so it waits only for the lease.
 func (r *Replica) Confirm(ctx context.Context, _ base.Seq) error {
-	now := r.env.Clock.Now()
-	if now <= clock.Instant(r.leaseEnd.Load()) {
+	panel := clock.PanelOf(r.env.Clock)
+	if err := panel.Check(ctx); err != nil {
+		return fmt.Errorf("%w: %w", base.ErrNoLease, err)
+	}
+	now, l := r.env.Clock.Now(), r.lease.Load()
+	if l != nil && now <= l.asked.Add(l.left) && l.asked >= panel.Horizon(l.left) {
 		return nil
 	} else if r.askLease == nil || ctx.Err() != nil {
 		return base.ErrNoLease

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -18,7 +19,13 @@ import (
 // successor must see that slot or a later one, and then wait as long. So the
 // proof may arrive late, even after its lease has run out, and still hold for
 // the moment in question.
+//
+// A freeze can hide from this machine's clock, so a witness must agree that the lease held after the request arrived.
 func (w *Writer) ConfirmLease(ctx context.Context) error {
+	panel := clock.PanelOf(w.cfg.Clock)
+	if err := panel.Check(ctx); err != nil {
+		return cmp.Or(w.Err(), fmt.Errorf("%w: %w", base.ErrNoLease, err))
+	}
 	// The time is read before the stay. A successor that was serving by then had
 	// claimed from a manifest that lists this stay, and so has waited for its log.
 	now := w.cfg.Clock.Now()
@@ -28,7 +35,7 @@ func (w *Writer) ConfirmLease(ctx context.Context) error {
 	}
 	for {
 		s := w.stay.Load()
-		leased, renewed := s.sender.lease.confirm(now, leapt)
+		leased, renewed := s.sender.lease.confirm(now, max(leapt, min(now+1, panel.Horizon(s.sender.lease.length))))
 		if leased {
 			return nil
 		}

@@ -168,6 +168,20 @@ func (l *Set) Check() {
 	}
 }
 
+// Holds reports whether this node keeps any lock of the session's.
+func (l *Set) Holds() bool { return l.tablesWatch != nil || len(l.namedWatches) > 0 }
+
+// CheckThaw is Check for time that only a witness has seen pass. A lease can be confirmed again, but a rival may have
+// come and gone since the claim of a named lock was last renewed.
+func (l *Set) CheckThaw(ctx context.Context) {
+	l.anyHome(func(home *txn.Manager) bool {
+		if l.node.clustered() && len(l.namedWatches) > 0 || l.confirmLease(ctx, home) != nil {
+			l.cfg.Process.Kill()
+		}
+		return ctx.Err() != nil
+	})
+}
+
 // lost reports whether a lock that this node has granted may have passed on. It never waits.
 func (l *Set) lost() bool {
 	return l.named.Lapsed() || l.anyHome(func(home *txn.Manager) bool { return home.DB().CheckGrace() != nil })

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/describe"
@@ -45,6 +46,8 @@ type Conn struct {
 	AwaitHangUp func()
 	// Overtaken is for such a client too. It reports whether an interruption arrived ahead of the running statement.
 	Overtaken func() bool
+	// Arrival, if it is not nil, returns that of the running statement. Statements that were sent together then share one question.
+	Arrival func() *clock.Question
 	// Pipelines reports whether the client may have sent another command, without waiting for the running one's reply.
 	Pipelines func() bool
 	// ReadFile asks the client for a file, for LOAD DATA LOCAL.
@@ -124,6 +127,8 @@ type core struct {
 	warnings  output.Warnings
 	released  bool              // see Session.Released
 	dumpTool  describe.DumpTool // see dump.go
+	arrival   *clock.Question   // of the running request: see witness.go
+	lastThaw  clock.Instant     // that its locks have been checked against
 
 	// callOpensNothing says that the last statement was a CALL that failed, and would have left no transaction open anyway.
 	callOpensNothing bool
@@ -245,6 +250,7 @@ func (s *Session) Use(name string) error {
 }
 
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
+	s.noteArrival()
 	req.time = s.engine.now()
 	s.held.begin(req)
 	s.ranAsWrite, s.callOpensNothing = s.prepared.named(req.Statement).Is(parse.Writes|parse.Calls), false
@@ -403,7 +409,9 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name and its account.
 	if _, ends := req.Statement.AST.(*parse.End); !ends && !setsOnlyConstants(req.Statement) {
-		if err := s.syncAccount(ctx); err != nil {
+		if err := s.allowForFreezes(ctx, req); err != nil {
+			return nil, err
+		} else if err := s.syncAccount(ctx); err != nil {
 			return nil, err
 		}
 	}

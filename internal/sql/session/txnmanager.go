@@ -140,6 +140,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		KeepsLocks:   tx.vars.KeepLocks,
 		GivesWay:     policy.Pipelined,
 		Client:       tx.hotRows.shedClient(),
+		Witnessed:    tx.arrival.Answered(),
 		LockTimeout:  tx.lockTimeout(),
 		StoreTimeout: tx.vars.StoreTimeout,
 		Stalls:       tx.waits,
@@ -247,7 +248,7 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 		return nil
 	}
 	if tx.main.Wrote() {
-		if err := tx.engine.catalog.Confirm(tx.process.Context(), tx.main.database); err != nil {
+		if err := tx.confirmName(); err != nil {
 			return err
 		}
 		if tx.process.Principal.Dropped() { // Confirm has brought the accounts up to date

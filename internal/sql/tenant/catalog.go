@@ -101,6 +101,14 @@ func (c *Catalog) Sync(ctx context.Context) error {
 	return nil
 }
 
+// SyncWitnessed is Sync for a request that arrives now, and holds even if this machine has been frozen.
+func (c *Catalog) SyncWitnessed(ctx context.Context) error {
+	if err := c.system.AwaitWitness(ctx, c.system.Witnesses().Arrival()); err != nil {
+		return err
+	}
+	return c.Sync(ctx)
+}
+
 // Version changes whenever a name or an account does.
 func (c *Catalog) Version() system.Version { return c.state.Load().Version }
 

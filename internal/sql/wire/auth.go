@@ -56,7 +56,7 @@ func (c *client) authenticate(who claim, unsynced error) error {
 	}
 	// A client chooses when to send its password, and could hold it back until ALTER USER had returned.
 	if unsynced == nil {
-		unsynced = c.syncAccounts()
+		unsynced = c.server.cfg.Engine.SyncForLogin(c.closed)
 	}
 	if unsynced != nil {
 		return sqlerr.Translate(unsynced)

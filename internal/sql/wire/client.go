@@ -151,6 +151,7 @@ func (c *client) startSession() *session.Session {
 			Address:   c.socket.RemoteAddr().String(),
 			Close:     func() { c.socket.Close() },
 			Pipelines: c.pipelines,
+			Arrival:   c.socket.lastArrival,
 			ReadFile:  c.readFile,
 			Collation: c.collation,
 			Program:   c.program,

@@ -110,7 +110,7 @@ func (s *Server) accept() {
 
 func (s *Server) admit(conn net.Conn) *client {
 	conn.SetDeadline(time.Now().Add(loginLimit))
-	c := &client{server: s, socket: socket{Conn: conn, allowance: loginBytes, accepted: time.Now()}}
+	c := &client{server: s, socket: socket{Conn: conn, allowance: loginBytes, accepted: time.Now(), witnesses: s.cfg.Engine.Witnesses()}}
 	sock := &c.socket
 	if conn, ok := conn.(syscall.Conn); ok {
 		sock.raw, _ = conn.SyscallConn()

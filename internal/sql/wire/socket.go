@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 // socket is a client's connection, below any TLS.
@@ -18,6 +20,9 @@ type socket struct {
 	shut       bool // for now, reads fail without asking the kernel
 	accepted   time.Time
 	leaveLobby func()
+
+	witnesses *clock.Panel
+	arrival   *clock.Question // of all that has been read, once the client has logged in
 
 	reads, writes calls
 	readsAtWrite  uint64 // reads.count at the last write
@@ -37,7 +42,9 @@ func (s *socket) Read(p []byte) (int, error) {
 	} else if s.trusted {
 		s.reads.count.Add(1)
 		defer s.reads.count.Add(1)
-		return s.Conn.Read(p)
+		n, err := s.Conn.Read(p)
+		s.arrival = s.witnesses.Arrival()
+		return n, err
 	}
 	if s.allowance <= 0 {
 		return 0, errors.New("too many bytes before login")
@@ -46,6 +53,8 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.allowance -= n
 	return n, err
 }
+
+func (s *socket) lastArrival() *clock.Question { return s.arrival }
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.readsAtWrite = s.reads.count.Load()
@@ -96,7 +105,7 @@ func (s *socket) wroteLast() bool { return s.reads.count.Load() == s.readsAtWrit
 
 func (s *socket) trust() {
 	s.leaveLobby()
-	s.trusted = true
+	s.trusted, s.arrival = true, s.witnesses.Arrival()
 	s.SetDeadline(time.Time{})
 }
 

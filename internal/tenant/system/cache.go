@@ -70,7 +70,20 @@ func (c *Cache) Drive(gate *version.Gate) { c.gate = gate }
 // Now returns the time of day by which this node dates its changes.
 func (c *Cache) Now() time.Time { return c.clock.Wall() }
 
-// Get returns a state that is less than MaxAge old.
+// Witnesses returns those of this node's clock.
+func (c *Cache) Witnesses() *clock.Panel { return clock.PanelOf(c.clock) }
+
+// AwaitWitness has Get allow for every freeze of this machine before a request's arrival.
+func (c *Cache) AwaitWitness(ctx context.Context, arrival *clock.Question) error {
+	ctx, cancel := context.WithTimeout(ctx, StoreTimeout(ctx))
+	defer cancel()
+	if err := c.Witnesses().Await(ctx, arrival); err != nil {
+		return fmt.Errorf("%w: %w", base.ErrNoLease, err)
+	}
+	return nil
+}
+
+// Get returns a state that is less than MaxAge old: see AwaitWitness.
 func (c *Cache) Get(ctx context.Context) (*State, error) {
 	if c.closed.Err() != nil {
 		return nil, base.ErrClosed

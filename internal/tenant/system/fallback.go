@@ -56,12 +56,14 @@ type fallbackLease struct {
 type moment struct {
 	leaps uint64
 	at    clock.Instant
+	panel *clock.Panel
 }
 
-func momentOf(c clock.Clock) moment { return moment{clock.Leaps(c), c.Now()} }
+func momentOf(c clock.Clock) moment { return moment{clock.Leaps(c), c.Now(), clock.PanelOf(c)} }
 
+// within goes by this machine's clock, and by the last answer of a witness.
 func (m moment) within(age time.Duration, now moment) bool {
-	return m.at != 0 && m.leaps == now.leaps && now.at.Sub(m.at) < age
+	return m.at != 0 && m.leaps == now.leaps && now.at.Sub(m.at) < age && m.at >= now.panel.Horizon(age)
 }
 
 func newFallbackLease(store *objstore.Client, clock clock.Clock) *fallbackLease {
@@ -105,6 +107,9 @@ func (l *fallbackLease) take(ctx context.Context) error {
 
 // prove is step 3. It returns nil if no later owner had made a change by proofLife before the call.
 func (l *fallbackLease) prove(ctx context.Context) error {
+	if err := clock.PanelOf(l.clock).Check(ctx); err != nil {
+		return err
+	}
 	called := momentOf(l.clock)
 	select {
 	case l.turn <- struct{}{}:

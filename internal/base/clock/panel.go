@@ -1,0 +1,263 @@
+package clock
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// witnessPatience is how long a question waits for one witness before it is put to the next, and before a later question sets out.
+	witnessPatience = 50 * time.Millisecond
+	// rollCallEvery is how often every peer is read, so that each can time what began before it was needed.
+	rollCallEvery = 250 * time.Millisecond
+	// maxStoreQuestions bounds those that are under way.
+	maxStoreQuestions = 16
+)
+
+// Panel is a node's witnesses: some peers, and the store for when none of them answers. All who wait together share one question.
+// Until Convene, and if it is nil, this machine's clock is trusted, and nobody waits. It is safe for concurrent use.
+type Panel struct {
+	next   atomic.Pointer[Question]
+	latest atomic.Pointer[account] // of the last question that was answered
+	peers  atomic.Pointer[[]*Witness]
+	quick  atomic.Bool
+	thawed atomic.Int64 // an Instant
+	wake   chan struct{}
+}
+
+// Question stands for the arrival of a request: it had not been asked by then.
+type Question struct {
+	wanted   atomic.Bool
+	answered chan struct{}
+
+	number  uint64
+	atStore bool // belongs to the sitting
+}
+
+func newQuestion(number uint64) *Question {
+	return &Question{number: number, answered: make(chan struct{})}
+}
+
+// PanelOf returns the witnesses of a clock, or nil for one that nothing checks.
+func PanelOf(c Clock) *Panel {
+	if checked, ok := c.(*Checked); ok {
+		return &checked.panel
+	}
+	return nil
+}
+
+// Convene has witnesses vouch for the clock from now on. After adjourn, they answer nothing more.
+func (c *Checked) Convene(store *Witness) (adjourn func()) {
+	p := &c.panel
+	p.wake = make(chan struct{}, 1)
+	p.peers.CompareAndSwap(nil, new([]*Witness))
+	p.next.Store(newQuestion(1))
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &sitting{Panel: p, own: c, store: store, answers: make(chan answer)}
+	s.workers.Go(func() { s.run(ctx) })
+	return func() {
+		cancel()
+		s.workers.Wait()
+	}
+}
+
+// SetPeers names the witnesses to ask before the store, in order. Each is asked one question at a time.
+func (p *Panel) SetPeers(peers []*Witness) {
+	if p != nil {
+		p.peers.Store(&peers)
+	}
+}
+
+// Arrival returns the question that will be asked next, or nil if the clock is trusted.
+func (p *Panel) Arrival() *Question {
+	if p == nil {
+		return nil
+	}
+	return p.next.Load()
+}
+
+// Ask has a question asked, and does not wait.
+func (p *Panel) Ask(q *Question) {
+	if q != nil && !q.wanted.Load() && !q.wanted.Swap(true) {
+		select {
+		case p.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Answered reports whether Await would return at once.
+func (q *Question) Answered() bool {
+	if q == nil {
+		return true
+	}
+	select {
+	case <-q.answered:
+		return true
+	default:
+		return false
+	}
+}
+
+// Await returns once Horizon allows for every freeze before an Arrival, or else why ctx has ended.
+func (p *Panel) Await(ctx context.Context, q *Question) error {
+	if q.Answered() {
+		return nil
+	}
+	p.Ask(q)
+	select {
+	case <-q.answered:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+type witnessedKey struct{}
+
+// Witnessed returns a context for work on a request whose arrival has been awaited.
+func Witnessed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, witnessedKey{}, true)
+}
+
+// Check is Await for a request that arrives now, unless ctx is Witnessed.
+func (p *Panel) Check(ctx context.Context) error {
+	if q := p.Arrival(); q != nil && ctx.Value(witnessedKey{}) == nil {
+		return p.Await(ctx, q)
+	}
+	return nil
+}
+
+// Quick reports whether a peer is answering, so that a question does not cost a trip to the store.
+func (p *Panel) Quick() bool { return p != nil && p.quick.Load() }
+
+// Horizon returns the earliest instant that was less than age old, by the witness's clock, at the last answer.
+func (p *Panel) Horizon(age time.Duration) Instant {
+	if p == nil || p.latest.Load() == nil {
+		return math.MinInt64 / 2
+	}
+	return p.latest.Load().horizon(age)
+}
+
+// LastThaw returns when this machine was last shown to have been frozen for seconds, by a witness that has since answered a question.
+func (p *Panel) LastThaw() Instant {
+	if p == nil {
+		return 0
+	}
+	return Instant(p.thawed.Load())
+}
+
+// sitting is the goroutine that puts a Panel's questions.
+type sitting struct {
+	*Panel
+	own     Clock
+	store   *Witness
+	answers chan answer
+	workers sync.WaitGroup
+
+	open  []*Question // those that have been asked and not answered, oldest first
+	asked time.Time   // when one of them was last put
+}
+
+type answer struct {
+	to   *Question // nil at a roll call
+	from *Witness
+	account
+	err error
+}
+
+func (s *sitting) run(ctx context.Context) {
+	rollCall, again := time.NewTicker(rollCallEvery), time.NewTimer(witnessPatience)
+	defer rollCall.Stop()
+	defer again.Stop()
+	for {
+		select {
+		case <-s.wake:
+		case <-again.C:
+		case a := <-s.answers:
+			s.takeIn(a)
+		case <-rollCall.C:
+			s.callRoll(ctx)
+		case <-ctx.Done():
+			return
+		}
+		if len(s.open) > 0 || s.next.Load().wanted.Load() {
+			again.Reset(s.proceed(ctx))
+		}
+	}
+}
+
+func (s *sitting) callRoll(ctx context.Context) {
+	for _, peer := range *s.peers.Load() {
+		if peer.asking == 0 {
+			s.put(ctx, nil, peer)
+		}
+	}
+}
+
+// proceed puts the newest question that is wanted, if it is time to, and returns when to call it again.
+func (s *sitting) proceed(ctx context.Context) time.Duration {
+	if left := witnessPatience - time.Since(s.asked); len(s.open) > 0 && left > 0 {
+		return left
+	}
+	w := s.store
+	for _, peer := range *s.peers.Load() {
+		if left := witnessPatience - time.Since(peer.askedAt); peer.failed {
+			continue
+		} else if peer.asking == 0 {
+			w = peer
+			break
+		} else if left > 0 {
+			return left
+		}
+	}
+	s.quick.Store(w != s.store)
+	if q := s.next.Load(); q.wanted.Load() && (w != s.store || w.asking < maxStoreQuestions) {
+		s.open = append(s.open, s.next.Swap(newQuestion(q.number+1)))
+	}
+	if len(s.open) == 0 {
+		return witnessPatience
+	}
+	if q := s.open[len(s.open)-1]; w != s.store || !q.atStore {
+		q.atStore, s.asked = q.atStore || w == s.store, time.Now()
+		s.put(ctx, q, w)
+	}
+	return witnessPatience
+}
+
+func (s *sitting) put(ctx context.Context, q *Question, w *Witness) {
+	w.asking, w.askedAt = w.asking+1, time.Now()
+	s.workers.Go(func() {
+		asked := s.own.Now()
+		told, err := w.Read(ctx)
+		a := answer{to: q, from: w, err: err}
+		if err == nil {
+			a.account = w.hear(testimony{asked, told, s.own.Now()})
+		}
+		select {
+		case s.answers <- a:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// takeIn lets an answer stand for those to all earlier questions.
+func (s *sitting) takeIn(a answer) {
+	a.from.asking, a.from.failed = a.from.asking-1, a.err != nil
+	switch {
+	case a.to == nil || a.to.Answered():
+	case a.err != nil:
+		a.to.atStore = a.to.atStore && a.from != s.store
+	default:
+		if before := s.latest.Swap(&a.account); before == nil || a.thawed >= before.last.asked { // or else another witness saw nothing
+			s.thawed.Store(int64(a.thawed))
+		}
+		for len(s.open) > 0 && s.open[0].number <= a.to.number {
+			close(s.open[0].answered)
+			s.open = s.open[1:]
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package clock
+
+import (
+	"context"
+	"sort"
+	"sync"
+	"time"
+)
+
+// A machine that is frozen with its clocks stopped cannot tell by itself that time has passed. So what lapses, such as a lease, is
+// timed by a witness too: between a reading that was heard before it began, and one that was asked for after the request arrived.
+// A witness keeps nothing, and no takeover tells it anything. See model/frozen, and journal/a-lease-timed-by-a-witness.md.
+
+const (
+	// testimonyLife is longer than anything that a witness times.
+	testimonyLife = time.Minute
+	// testimonyGap is the least time between two readings that are kept. A lease can seem older by as much.
+	testimonyGap = 20 * time.Millisecond
+	// plainFreeze is how far a witness must get ahead of this machine, between two readings, to show that this one was frozen.
+	plainFreeze = 2 * time.Second
+)
+
+// Witness is another machine's clock.
+type Witness struct {
+	// Read returns one of the clock's readings during the call, rounded down to Resolution, or 0 if the machine answers without one.
+	Read       func(context.Context) (Instant, error)
+	Resolution time.Duration
+
+	mu     sync.Mutex
+	kept   []testimony // in order by both clocks
+	thawed Instant
+
+	// These belong to the sitting.
+	asking  int
+	askedAt time.Time
+	failed  bool
+}
+
+// testimony says that a witness's clock read told, at some moment between two readings of this machine's.
+type testimony struct{ asked, told, heard Instant }
+
+// account is all that one witness had told by some answer. It is immutable.
+type account struct {
+	kept       []testimony
+	last       testimony
+	resolution time.Duration
+	thawed     Instant // when it last showed a plainFreeze
+}
+
+// Overhear takes in a reading that came with the reply to some other request.
+func (w *Witness) Overhear(asked, told, heard Instant) { w.hear(testimony{asked, told, heard}) }
+
+func (w *Witness) hear(t testimony) account {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if t.told == 0 {
+		return account{last: t}
+	} else if len(w.kept) == 0 {
+		w.kept = []testimony{t}
+	}
+	last := w.kept[len(w.kept)-1]
+	passed := t.told.Sub(last.told)
+	if between := t.asked.Sub(last.heard); between > 0 && passed+w.Resolution < between*8/10 {
+		w.kept = []testimony{t} // it has been frozen or set back, so it can time nothing that began before
+	} else if passed >= testimonyGap {
+		if passed-w.Resolution > t.heard.Sub(last.asked)*12/10+plainFreeze {
+			w.thawed = t.heard
+		}
+		w.kept = append(w.kept, testimony{t.asked, t.told, max(t.heard, last.heard)})
+	}
+	for len(w.kept) > 1 && t.told.Sub(w.kept[0].told) > testimonyLife {
+		w.kept = w.kept[1:]
+	}
+	return account{w.kept, t, w.Resolution, w.thawed}
+}
+
+// horizon returns the earliest instant of this machine that is known to have come less than age before the last answer.
+// The machine may have been frozen between two equal instants, so neither a question nor a reading vouches for its own.
+func (a *account) horizon(age time.Duration) Instant {
+	from := a.last.told.Add(a.resolution - age)
+	if i := sort.Search(len(a.kept), func(i int) bool { return a.kept[i].told >= from }); i < len(a.kept) {
+		return min(a.kept[i].heard, a.last.asked) + 1
+	}
+	return a.last.asked + 1
+}

@@ -1,0 +1,126 @@
+package cluster
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/placement"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+)
+
+// A node's timekeepers are the peers on its clock.Panel. This is the one thing that a peer does for safety, and the store does it if no peer can.
+
+const (
+	// clockService answers each frame with a reading of the monotonic clock.
+	clockService = "clock/1"
+	// timekeepers is how many a node has, so that one can fail.
+	timekeepers = 2
+)
+
+var errSameMachine = errors.New("the peer has this machine's clock, and would be frozen with it")
+
+func (c *Cluster) tellTime(_ context.Context, conn *rpc.Conn) {
+	for {
+		if _, err := conn.Receive(); err != nil || conn.Send(binary.AppendVarint(conn.Frame(), int64(c.env.Clock.Now()))) != nil {
+			return
+		}
+	}
+}
+
+type timekeeper struct {
+	c           *Cluster
+	id          rpc.ID
+	witness     clock.Witness
+	sameMachine atomic.Bool
+	conn        *rpc.Conn // belongs to read
+
+	serving context.Context
+	dismiss context.CancelFunc
+}
+
+func (k *timekeeper) read(context.Context) (_ clock.Instant, err error) {
+	if k.conn == nil {
+		if k.conn, err = k.c.Peers.Dial(k.serving, k.id, clockService); err != nil {
+			return 0, err
+		}
+		context.AfterFunc(k.serving, k.conn.Close)
+	}
+	var frame []byte
+	asked := k.c.env.Clock.Now()
+	if err = k.conn.Send(append(k.conn.Frame(), 0)); err == nil {
+		frame, err = k.conn.Receive()
+	}
+	if err != nil {
+		k.conn.Close()
+		k.conn = nil
+		return 0, err
+	}
+	// Containers on one machine have addresses of their own, but one clock. A cluster on loopback has no other machine.
+	told, _ := binary.Varint(frame)
+	if int64(asked) <= told && told <= int64(k.c.env.Clock.Now()) && !onLoopback(k.id) {
+		k.sameMachine.Store(true)
+		return 0, errSameMachine
+	}
+	return clock.Instant(told), nil
+}
+
+func onLoopback(id rpc.ID) bool {
+	host, _, _ := net.SplitHostPort(id.Address())
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// timekeeperLoop replaces the timekeepers that fail. The others keep their order, since the first has been heard for longest.
+func (c *Cluster) timekeeperLoop() {
+	var chosen []*timekeeper
+	sameMachine := map[rpc.ID]bool{}
+	for more := true; more; more = clock.Sleep(c.running, c.cfg.FailureTimeout/8) == nil {
+		candidates := slices.DeleteFunc(c.timekeeperCandidates(), func(id rpc.ID) bool { return sameMachine[id] })
+		chosen = slices.DeleteFunc(chosen, func(k *timekeeper) bool {
+			if k.sameMachine.Load() {
+				sameMachine[k.id] = true
+			} else if at := slices.Index(candidates, k.id); at >= 0 {
+				candidates = slices.Delete(candidates, at, at+1)
+				return false
+			}
+			k.dismiss()
+			return true
+		})
+		for _, id := range candidates[:min(len(candidates), timekeepers-len(chosen))] {
+			k := &timekeeper{c: c, id: id}
+			k.serving, k.dismiss = context.WithCancel(c.running)
+			k.witness.Read = k.read
+			chosen = append(chosen, k)
+		}
+		var witnesses []*clock.Witness
+		for _, k := range chosen {
+			witnesses = append(witnesses, &k.witness)
+		}
+		clock.PanelOf(c.env.Clock).SetPeers(witnesses)
+	}
+}
+
+// timekeeperCandidates returns peers in no order: those of other zones, if there are any, as they share no host with this node.
+func (c *Cluster) timekeeperCandidates() []rpc.ID {
+	var near, far []rpc.ID
+	c.Directory.Read(func(v *placement.View) {
+		for id, n := range v.Nodes {
+			if id == c.self || !id.Supports(version.Release040) || c.Peers.Health(id).Down() {
+				continue
+			} else if n.Zone == c.cfg.Self.Zone {
+				near = append(near, id)
+			} else {
+				far = append(far, id)
+			}
+		}
+	})
+	if len(far) > 0 {
+		return far
+	}
+	return near
+}
