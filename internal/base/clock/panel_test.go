@@ -1,0 +1,207 @@
+package clock_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
+)
+
+const lease = 2 * time.Second
+
+// court is a machine and its witnesses. Nothing of a frozen machine runs, so a freeze moves the witnesses' clocks on in an instant.
+type court struct {
+	*testing.T
+	*clock.Panel
+	own    clock.Clock
+	missed atomic.Int64
+	store  *remote
+	peers  [2]*remote
+}
+
+// remote is a witness that reads its clock halfway through a round trip.
+type remote struct {
+	clock.Witness
+	trip, offset, questions  atomic.Int64
+	silent, broken, dateless atomic.Bool
+}
+
+func inCourt(t *testing.T, test func(*court)) {
+	synctest.Test(t, func(t *testing.T) {
+		checked := clock.NewChecked(clock.Runtime())
+		c := &court{T: t, Panel: clock.PanelOf(checked), own: checked}
+		c.store, c.peers = c.newRemote(100*time.Millisecond, time.Second), [2]*remote{c.newRemote(time.Millisecond, 0), c.newRemote(time.Millisecond, 0)}
+		c.SetPeers([]*clock.Witness{&c.peers[0].Witness, &c.peers[1].Witness})
+		defer checked.Convene(&c.store.Witness)()
+		test(c)
+	})
+}
+
+func (c *court) newRemote(trip, resolution time.Duration) *remote {
+	r := new(remote)
+	r.trip.Store(int64(trip))
+	r.Resolution, r.Read = resolution, func(ctx context.Context) (clock.Instant, error) {
+		r.questions.Add(1)
+		half := time.Duration(r.trip.Load() / 2)
+		for clock.Sleep(ctx, half) == nil && r.silent.Load() {
+		}
+		told := (c.trueTime() + time.Duration(r.offset.Load())).Truncate(resolution)
+		if r.broken.Load() {
+			return 0, errors.New("connection refused")
+		} else if r.dateless.Load() {
+			told = 0
+		}
+		return clock.Instant(told), clock.Sleep(ctx, half)
+	}
+	return r
+}
+
+func (c *court) trueTime() time.Duration { return time.Duration(int64(c.own.Now()) + c.missed.Load()) }
+func (c *court) freeze(d time.Duration)  { c.missed.Add(int64(d)) }
+
+// beginLease returns an instant that follows an answer.
+func (c *court) beginLease() clock.Instant {
+	time.Sleep(time.Second)
+	c.holds(0)
+	time.Sleep(time.Millisecond)
+	return c.own.Now()
+}
+
+// holds reports whether a request that arrives now may use a lease.
+func (c *court) holds(began clock.Instant) bool {
+	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+	defer cancel()
+	return c.Check(ctx) == nil && began >= c.Horizon(lease)
+}
+
+var witnessFaults = map[string]func(*court){
+	"none":                 func(*court) {},
+	"one peer is silent":   func(c *court) { c.peers[0].silent.Store(true) },
+	"one peer is down":     func(c *court) { c.peers[0].broken.Store(true) },
+	"neither peer answers": func(c *court) { c.peers[0].silent.Store(!c.peers[1].broken.Swap(true)) },
+	"there is no peer":     func(c *court) { c.SetPeers(nil) },
+}
+
+func TestAFreezeEndsALeaseAndAFailedWitnessDoesNot(t *testing.T) {
+	for name, fault := range witnessFaults {
+		for _, frozen := range []time.Duration{0, lease, time.Hour} {
+			inCourt(t, func(c *court) {
+				began := c.beginLease()
+				c.store.Overhear(began-2, clock.Instant(c.trueTime().Truncate(time.Second)), began-1)
+				fault(c)
+				c.freeze(frozen)
+				if got := c.holds(began); got != (frozen == 0) {
+					c.Errorf("%s, and a freeze of %v: holds is %v", name, frozen, got)
+				}
+				if shown := c.LastThaw() != 0; shown != (frozen == time.Hour) {
+					c.Errorf("%s, and a freeze of %v: the last thaw is %v", name, frozen, c.LastThaw())
+				}
+			})
+		}
+	}
+}
+
+func TestSilenceConfirmsNothing(t *testing.T) {
+	inCourt(t, func(c *court) {
+		began := c.beginLease()
+		for _, r := range append(c.peers[:], c.store) {
+			r.silent.Store(true)
+		}
+		if c.holds(began) {
+			c.Error("a lease holds though nobody answers")
+		}
+		c.store.silent.Store(false)
+		if !c.holds(c.beginLease()) {
+			c.Error("a new lease does not hold once the store is back")
+		}
+	})
+}
+
+func TestAnAnswerFromBeforeAFreezeServesNoLaterRequest(t *testing.T) {
+	inCourt(t, func(c *court) {
+		began := c.beginLease()
+		c.Ask(c.Arrival())
+		time.Sleep(700 * time.Microsecond) // the answer is on its way back
+		c.freeze(lease)
+		if c.holds(began) {
+			c.Error("the lease holds")
+		}
+	})
+}
+
+func TestAWitnessThatWasSetBackOrTellsNoTimeVouchesForNothingEarlier(t *testing.T) {
+	for _, spoil := range []func(*remote){
+		func(r *remote) { r.offset.Store(int64(-time.Minute)) },
+		func(r *remote) { r.dateless.Store(true) },
+	} {
+		inCourt(t, func(c *court) {
+			c.SetPeers(nil)
+			began := c.beginLease()
+			spoil(c.store)
+			c.freeze(lease)
+			if c.holds(began) {
+				c.Error("the lease holds")
+			}
+		})
+	}
+}
+
+func TestRequestsShareAQuestionAndAnIdleNodeAsksTheStoreNothing(t *testing.T) {
+	inCourt(t, func(c *court) {
+		witnessFaults["neither peer answers"](c)
+		time.Sleep(time.Minute)
+		var requests sync.WaitGroup
+		for range 1000 {
+			requests.Go(func() { c.holds(0) })
+		}
+		requests.Wait()
+		time.Sleep(time.Minute)
+		if got := c.store.questions.Load(); got < 1 || got > 2 {
+			c.Errorf("the store was asked %d times", got)
+		}
+	})
+}
+
+// Whatever the witnesses do, a lease that holds was truly in force when the request arrived.
+func TestRandomFreezesLeaveNoLapsedLeaseInForce(t *testing.T) {
+	for seed := range uint64(100) {
+		inCourt(t, func(c *court) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			within := func(d time.Duration) time.Duration { return 1 + time.Duration(random.Int64N(int64(d))) }
+			var requests sync.WaitGroup
+			var held atomic.Int64
+			began, trulyBegan := c.own.Now(), c.trueTime()
+			for range 500 {
+				time.Sleep(within(100 * time.Millisecond))
+				synctest.Wait()
+				r := append(c.peers[:], c.store)[random.IntN(3)]
+				switch random.IntN(8) {
+				case 0:
+					c.freeze(within(2 * lease))
+				case 1:
+					began, trulyBegan = c.own.Now(), c.trueTime()
+				case 2:
+					r.silent.Store(random.IntN(3) == 0)
+					r.broken.Store(random.IntN(3) == 0)
+					r.trip.Store(int64(time.Millisecond + within(400*time.Millisecond)))
+				default:
+					began, age := began, c.trueTime()-trulyBegan
+					requests.Go(func() {
+						if c.holds(began) && held.Add(1) > 0 && age > lease {
+							c.Errorf("seed %d: a lease held at the age of %v", seed, age)
+						}
+					})
+				}
+			}
+			if requests.Wait(); held.Load() == 0 {
+				c.Errorf("seed %d: no lease ever held", seed)
+			}
+		})
+	}
+}
