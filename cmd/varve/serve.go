@@ -152,6 +152,11 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	return cmd
 }
 
+// trustsClock is true of a store on this machine too, since a successor would be frozen along with the node.
+func (o serveOptions) trustsClock() bool {
+	return o.TrustClock || strings.HasPrefix(o.store, "file://")
+}
+
 func runServe(ctx context.Context, out io.Writer, options serveOptions) (err error) {
 	if options.store == "" {
 		return usageError("--store is required; to try Varve without a store, run: varve dev")
@@ -172,7 +177,7 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	if options.askNTP && cfg.Clock == nil {
 		cfg.Clock = clock.NTP{}
 	}
-	cfg.TrustClock = cfg.TrustClock || strings.HasPrefix(options.store, "file://") // any successor would be frozen too
+	cfg.TrustClock = options.trustsClock()
 	cfg.RootPassword = os.Getenv(rootPasswordVariable)
 	log := newLogQueue(os.Stderr)
 	defer log.flush()

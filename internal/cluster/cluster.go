@@ -1,7 +1,7 @@
 // Package cluster decides which node serves each database, and moves databases
 // when a node fails, drains or has too much to do.
 //
-// Nothing here is needed for safety. The store lets only one node write a
+// Nothing here is needed for safety, but see timekeepers.go. The store lets only one node write a
 // database, so a wrong decision, or two nodes that decide differently, costs a
 // takeover and no more. The work is to make that rare, and failover quick.
 //

@@ -205,7 +205,8 @@ func (s *sitting) proceed(ctx context.Context) time.Duration {
 	}
 	w := s.store
 	for _, peer := range *s.peers.Load() {
-		if left := witnessPatience - time.Since(peer.askedAt); peer.failed {
+		left := witnessPatience - time.Since(peer.askedAt)
+		if peer.failed {
 			continue
 		} else if peer.asking == 0 {
 			w = peer

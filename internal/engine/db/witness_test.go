@@ -35,7 +35,9 @@ func TestAMachineThatWasFrozenConfirmsNoStaleRead(t *testing.T) {
 
 func TestAReplicaThatWasFrozenAsksForTheLeaseAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
-		env := w.env("replica")
+		cfg := w.env("replica").EnvConfig
+		cfg.Clock = cfg.Store.Clock()
+		env := db.NewEnv(cfg)
 		var missed time.Duration
 		defer env.Store.Clock().Convene(&clock.Witness{Read: func(ctx context.Context) (clock.Instant, error) {
 			return env.Clock.Now().Add(missed), clock.Sleep(ctx, time.Millisecond)

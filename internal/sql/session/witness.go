@@ -24,7 +24,8 @@ func (e *Engine) SyncForLogin(ctx context.Context) error {
 }
 
 func (s *Session) noteArrival() {
-	if s.arrival = s.engine.Witnesses().Arrival(); s.conn.Arrival != nil {
+	s.arrival = s.engine.Witnesses().Arrival()
+	if s.conn.Arrival != nil {
 		s.arrival = s.conn.Arrival()
 	}
 }

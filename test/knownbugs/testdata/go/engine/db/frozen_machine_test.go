@@ -1,9 +1,7 @@
 package db_test
 
 import (
-	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
@@ -55,29 +53,6 @@ func TestKnownBugARestoreToAShortFreezeLacksLaterCommits(t *testing.T) {
 		s.setClock()
 		if _, err := s.restore(during); err == nil {
 			s.wantAsOf(during, "before")
-		}
-	})
-}
-
-// Both of the owner's clocks stop, while a successor takes over and commits. The owner then answers a read.
-func TestKnownBugAMachineThatWasFrozenConfirmsNoStaleRead(t *testing.T) {
-	// Shows as: the old owner confirmed a read
-	withClocks(t, func(s timed) {
-		s.set(s.DB, "k", kv.NewValue([]byte("old")))
-		synctest.Wait() // so that the owner has no work left to do while it is frozen
-		s.machine.Set(0, -1)
-		successor := s.takeOver(s.ID())
-		successor.set(successor.DB, "k", kv.NewValue([]byte("new")))
-
-		snapshot, err := s.Snapshot()
-		if err != nil {
-			return
-		}
-		defer snapshot.Close()
-		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
-		defer cancel()
-		if s.Confirm(ctx, snapshot.Seq()) == nil {
-			s.t.Error("the old owner confirmed a read that lacks its successor's commit")
 		}
 	})
 }
