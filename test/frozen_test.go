@@ -45,7 +45,8 @@ func wantNothingStale(t *testing.T, node *localcluster.Node, clockFile string, p
 	for _, p := range probes {
 		client, _ := sql.Open("mysql", p.user+"@tcp("+node.MySQL+")/shop?multiStatements=true")
 		defer client.Close()
-		if clients = append(clients, client); p.before != "" {
+		clients = append(clients, client)
+		if p.before != "" {
 			execute(t, client, p.before)
 		}
 	}

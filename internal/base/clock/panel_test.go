@@ -199,7 +199,8 @@ func TestRandomFreezesLeaveNoLapsedLeaseInForce(t *testing.T) {
 					})
 				}
 			}
-			if requests.Wait(); held.Load() == 0 {
+			requests.Wait()
+			if held.Load() == 0 {
 				c.Errorf("seed %d: no lease ever held", seed)
 			}
 		})
