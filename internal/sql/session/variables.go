@@ -97,6 +97,18 @@ func (s *Session) forgetFileCharset() error {
 	return cmp.Or(s.assign(charset, variable.Stock(charset)), s.assign(collation, variable.Stock(collation)))
 }
 
+// OutlastingReset returns a function that gives a new session this one's current database and roles, which a reset keeps in MySQL.
+func (s *Session) OutlastingReset() (carryOver func(*Session) error) {
+	database, roles := s.GetCurrentDatabase(), s.vars.Roles
+	return func(next *Session) error {
+		next.SetCurrentDatabase(database)
+		if roles == next.vars.Roles {
+			return nil
+		}
+		return next.assign(variable.System(parse.RolesVariable), variable.NewValue(roles, nil))
+	}
+}
+
 // SetSessionVariable implements sql.Session.
 func (s *Session) SetSessionVariable(_ *sql.Context, name string, v any) error {
 	if err := variable.CheckSystem(name, v); err != nil {

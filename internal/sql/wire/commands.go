@@ -183,8 +183,10 @@ func (c *client) setOption(option []byte) error {
 }
 
 func (c *client) resetConnection([]byte) error {
-	database := c.session.Load().GetCurrentDatabase()
-	c.startSession().SetCurrentDatabase(database)
+	carryOver := c.session.Load().OutlastingReset()
+	if err := carryOver(c.startSession()); err != nil {
+		return err
+	}
 	return c.acknowledge(nil)
 }
 

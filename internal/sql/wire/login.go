@@ -11,6 +11,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -129,7 +130,7 @@ func appendGreeting(out []byte, id uint32, salt []byte, offered uint32, status u
 	le := binary.LittleEndian
 	out = le.AppendUint32(appendTerminated(append(out, protocolVersion), variable.Version), id)
 	out = le.AppendUint16(appendTerminated(out, salt[:firstSaltBytes]), uint16(offered))
-	out = le.AppendUint16(le.AppendUint16(append(out, mysql.CharacterSetUtf8), status), uint16(offered>>16))
+	out = le.AppendUint16(le.AppendUint16(append(out, byte(catalog.DefaultCollation)), status), uint16(offered>>16))
 	out = append(append(out, byte(len(salt)+1)), make([]byte, reservedBytes)...)
 	return appendTerminated(appendTerminated(out, salt[firstSaltBytes:]), mysql.CachingSha2Password)
 }

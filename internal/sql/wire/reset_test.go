@@ -1,7 +1,10 @@
 package wire_test
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
+	"net"
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -37,5 +40,31 @@ func TestAResetReleasesLocksBeforeItReturns(t *testing.T) {
 				t.Fatalf("%s: got %v, %v", c.check, result, err)
 			}
 		}
+	}
+}
+
+func TestAResetKeepsTheChoiceOfRoles(t *testing.T) {
+	r, _ := withTable(t, wire.Config{})
+	r.dial("root@/d").must("create role reader, writer", "grant reader, writer to root@localhost")
+	c := r.dialRaw()
+	for _, command := range []string{"\x03set role reader", "\x1f", "\x03update t set v = current_role() = '`reader`@`%`' where id = 1"} {
+		if reply := c.command(command); reply[0] != 0 {
+			t.Fatalf("%q: %q", command, reply)
+		}
+	}
+	r.dial("root@/d").expect("(1)", "select v from t where id = 1")
+}
+
+// PHP's driver logs in with the greeting's collation, unless it is given a character set.
+func TestTheGreetingNamesTheServersCollation(t *testing.T) {
+	conn, err := net.Dial("tcp", newRig(t, wire.Config{}).addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	_, afterVersion, _ := bytes.Cut((&rawClient{t, conn, bufio.NewReader(conn)}).read(), []byte{0})
+	const beforeCollation = 4 + 9 + 2 // the connection's ID, salt and capabilities
+	if got := sql.CollationID(afterVersion[beforeCollation]); got != sql.Collation_utf8mb4_0900_ai_ci {
+		t.Errorf("it names %v", got)
 	}
 }
