@@ -141,3 +141,34 @@ func TestASessionCannotDropTheDatabaseThatKeepsItsNamedLock(t *testing.T) {
 	holder.must("drop database d").expect("(1)", "select release_lock('global')")
 	root.expect("error 1049", "use d")
 }
+
+// The lock is on a, and the statement runs on b, which has only the session's word for it.
+func TestIsUsedLockAsksTheLocksHome(t *testing.T) {
+	r := newRig(t, nil)
+	holder := r.dial("c", "root@/").must("select get_lock('leader', 0)", "use d", "select * from t")
+	r.nodes["a"].inbound.Cut()
+	if got := holder.run("select is_used_lock('leader') = connection_id()"); got == "(1)" {
+		t.Error("the session is told that it has a lock whose home cannot be reached")
+	}
+}
+
+// The end of the holder's session is queued behind the large values that others are reading.
+func TestAHolderBehindAFullLinkIsDisconnectedBeforeItsLockPassesOn(t *testing.T) {
+	r := newRig(t, nil)
+	holder, next := r.dial("c", "root@/d").must("select get_lock('leader', 0)"), r.dial("b", "root@/d")
+	var readers []*client
+	for range 40 {
+		readers = append(readers, r.dial("c", "root@/d").must("select * from t"))
+	}
+	r.nodes["b"].inbound.Narrow(256 << 10)
+	for _, reader := range readers {
+		ended := reader.start("select repeat('a', 1000000) from t")
+		defer func() { <-ended }()
+	}
+	defer r.nodes["b"].inbound.Narrow(0)
+	next.must("do sleep(1)", "call varve.move('d', 'a')")
+	next.expect("(1)", "select get_lock('leader', 60)")
+	if !holder.disconnected() {
+		t.Error("two clients have the lock")
+	}
+}

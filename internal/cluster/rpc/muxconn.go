@@ -25,7 +25,7 @@ const (
 	dataPiece   // number is its length
 	creditPiece // the other end may send number more bytes; the first answers an open
 	endPiece    // nothing follows; it is answered in kind
-	pingPiece   // it belongs to no stream, and only shows that the connection works
+	pingPiece   // it belongs to no stream; the end that dialled numbers its own, and the other sends those back
 
 	pieceHeaderBytes = 13
 	maxPieceBytes    = 32 << 10
@@ -36,6 +36,7 @@ const (
 	// A connection that brings nothing for this many failure timeouts is closed. It is less than
 	// Network.CutLimit, so the other end has given up too before this one frees its sessions' locks.
 	failureTimeoutsToHangUp = 3
+	pingsToHangUp           = failureTimeoutsToHangUp * heartbeatsPerFailureTimeout
 )
 
 var errHungUp = errors.New("the connection has closed")
@@ -56,6 +57,8 @@ type muxConn struct {
 	queue   []byte      // pieces to be written; bounded by the streams' windows
 	linger  *time.Timer // nil at the end that was dialled
 	ended   bool
+	// pinged is the number of the last ping, and echoed that of the last to have come back. Release 0.3.0 sends none back.
+	pinged, echoed int
 }
 
 func (n *Network) newMuxConn(conn *Conn) *muxConn {
@@ -172,6 +175,7 @@ func (n *Network) keepMuxConn(r route, d *dialling) {
 	d.muxConn = n.newMuxConn(c)
 	d.muxConn.linger = time.AfterFunc(muxConnLinger, d.muxConn.closeIfUnused)
 	defer d.muxConn.linger.Stop()
+	d.muxConn.ping() // so that one has come back before any stream is open
 	close(d.done)
 	d.muxConn.run(nil)
 }
@@ -264,17 +268,35 @@ func (t *muxConn) pingLoop() {
 	defer t.conn.Close()
 	ticker := time.NewTicker(t.pingEvery)
 	defer ticker.Stop()
-	for t.quiet.Add(1) <= failureTimeoutsToHangUp*heartbeatsPerFailureTimeout {
+	for t.quiet.Add(1) <= pingsToHangUp {
 		select {
 		case <-ticker.C:
 		case <-t.conn.closed.Done():
 			return
 		}
-		t.mu.Lock()
-		if len(t.queue) == 0 {
-			t.queueLocked(0, pingPiece, 0, nil)
+		t.ping()
+	}
+}
+
+func (t *muxConn) ping() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.linger != nil {
+		t.pinged++
+	}
+	t.queueLocked(0, pingPiece, t.pinged, nil)
+	t.endLaggingLocked()
+}
+
+// endLaggingLocked ends the streams that must be current, if news of their end could be stuck behind other streams' data.
+func (t *muxConn) endLaggingLocked() {
+	if t.echoed == 0 || t.pinged-t.echoed <= pingsToHangUp {
+		return
+	}
+	for _, s := range t.streams {
+		if s.current {
+			t.removeLocked(s)
 		}
-		t.mu.Unlock()
 	}
 }
 
@@ -315,14 +337,17 @@ func (t *muxConn) readPiece(in *bufio.Reader, accept func(*Stream) bool) error {
 	}
 	defer in.Discard(len(piece))
 	t.quiet.Store(0)
-	if kind == pingPiece {
-		return nil
+	if kind != pingPiece {
+		t.conn.heard.Store(true)
 	}
-	t.conn.heard.Store(true)
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch s := t.streams[id]; {
+	case kind == pingPiece && accept == nil:
+		t.echoed = max(t.echoed, number)
+	case kind == pingPiece && number != 0:
+		t.queueLocked(0, pingPiece, number, nil)
 	case kind == openPiece && s == nil && accept != nil:
 		if s = t.addLocked(id, windowBytes); accept(s) {
 			t.queueLocked(id, creditPiece, windowBytes, nil)

@@ -41,6 +41,16 @@ type Stream struct {
 	sentEnd bool
 	ended   bool
 	gotEnd  bool
+	current bool // see KeepCurrent
+}
+
+// KeepCurrent is for the end that opened a stream. While it is set, the stream is closed here within Network.CutLimit
+// of its end at the other node, however full the connection. So it is also closed if a round trip takes nearly that long.
+func (s *Stream) KeepCurrent(current bool) {
+	s.muxConn.mu.Lock()
+	defer s.muxConn.mu.Unlock()
+	s.current = current
+	s.muxConn.endLaggingLocked()
 }
 
 // Close hangs up at once. What has been sent is still delivered, unless the connection fails.

@@ -83,6 +83,9 @@ func (l *Link) Close() { l.conn.Close() }
 // AfterClose calls f, in a goroutine of its own, once either end has closed the link or it has failed.
 func (l *Link) AfterClose(f func()) (stop func() bool) { return l.conn.AfterClose(f) }
 
+// KeepCurrent is rpc.Stream.KeepCurrent, for a session that has locks on the other node.
+func (l *Link) KeepCurrent(current bool) { l.conn.KeepCurrent(current) }
+
 // Client is where the rows of a long result go, and files come from.
 type Client struct {
 	Stream   func(*sqltypes.Result) error

@@ -272,8 +272,8 @@ func (l *Set) owner(ctx *sql.Context, name namedlock.Name, spelling string) (con
 		owner, held, err := l.named.Owner(ctx, name)
 		if held {
 			connection = owner
-		} else if _, own := l.findOwn(name); own {
-			connection = l.cfg.Process.ID
+		} else if _, own := l.findOwn(name); own && err == nil {
+			connection, err = l.cfg.Process.ID, l.confirmHeld(ctx)
 		}
 		return err
 	})

@@ -143,6 +143,16 @@ func (l *Set) Pin(ctx context.Context) (txn.Permit, error) {
 	return permit, nil
 }
 
+// confirmHeld asks the homes of the session's named locks whether it still has them.
+func (l *Set) confirmHeld(ctx context.Context) error {
+	permit, err := l.Pin(ctx)
+	if permit == nil {
+		return err
+	}
+	defer permit.Close()
+	return permit.Check()
+}
+
 // Guards returns the session's named locks, for a commit to note.
 func (l *Set) Guards() (guards txn.Guards) {
 	if !l.holdsNamed() {

@@ -21,9 +21,11 @@ func (r *remoteSession) takeFlags(flags forward.Flags, s *Session) {
 	switch {
 	case r.holdsLocks() && r.stopKilling == nil:
 		r.stopKilling = r.link.AfterClose(s.Kill)
+		r.link.KeepCurrent(true)
 	case !r.holdsLocks() && r.stopKilling != nil:
 		r.stopKilling()
 		r.stopKilling = nil
+		r.link.KeepCurrent(false)
 	}
 }
 

@@ -52,6 +52,7 @@ type Wire struct {
 
 	target                 atomic.Pointer[string]
 	ignoresNew, losesLarge atomic.Bool
+	bytesPerSecond         atomic.Int64
 
 	listener net.Listener
 	whole    context.Context // until Reject
@@ -138,6 +139,9 @@ func (w *Wire) DelayBusiest() (deliver func()) {
 	return sync.OnceFunc(func() { close(delivered) })
 }
 
+// Narrow limits each connection's rate, in each direction.
+func (w *Wire) Narrow(bytesPerSecond int64) { w.bytesPerSecond.Store(bytesPerSecond) }
+
 // Divert passes new connections on to another address.
 func (w *Wire) Divert(target string) { w.target.Store(&target) }
 
@@ -208,6 +212,9 @@ func (g gated) Read(p []byte) (int, error) {
 	for {
 		n, err := g.Reader.Read(p)
 		g.bytes.Add(int64(n))
+		if rate := g.wire.bytesPerSecond.Load(); rate > 0 {
+			time.Sleep(time.Duration(n) * time.Second / time.Duration(rate))
+		}
 		if delivered := g.delayedUntil.Load(); delivered != nil {
 			<-*delivered
 		}
