@@ -45,7 +45,7 @@ func TestAResetReleasesLocksBeforeItReturns(t *testing.T) {
 
 func TestAResetKeepsTheChoiceOfRoles(t *testing.T) {
 	r, _ := withTable(t, wire.Config{})
-	r.dial("root@/d").must("create role reader, writer", "grant reader, writer to root@localhost")
+	r.dial("root@/d").must("create role reader, writer", "grant reader, writer to root")
 	c := r.dialRaw()
 	for _, command := range []string{"\x03set role reader", "\x1f", "\x03update t set v = current_role() = '`reader`@`%`' where id = 1"} {
 		if reply := c.command(command); reply[0] != 0 {
