@@ -101,12 +101,14 @@ func (b *boundaries) finish(ctx context.Context, event txnmode.Event) error {
 }
 
 func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
+	readOnly, level := b.tx.inherited()
 	if err := b.finish(ctx, txnmode.Begin); err != nil {
 		return err
 	}
 	b.releaseTables()
+	b.tx.next.readCommitted = level
 	// An upgrade may need a replay, which a procedure's own transaction cannot have.
-	b.tx.mode = txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && b.tx.defaultReadOnly(), begin.Snapshot && !b.run.midStatement())
+	b.tx.mode = txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && readOnly, begin.Snapshot && !b.run.midStatement())
 	if !begin.Snapshot {
 		return nil
 	} else if b.tx.asksReadCommitted() && !b.dumping() && b.feedDatabase() == "" { // their snapshots go with a position
@@ -146,10 +148,8 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 }
 
 func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
-	readOnly, level, event := b.tx.mode.ReadOnly(), b.tx.next.readCommitted, txnmode.Rollback
-	if !b.tx.begun() || b.tx.mode == txnmode.ReadLocks { // the client has no transaction whose access mode could carry on
-		readOnly = b.tx.defaultReadOnly()
-	}
+	readOnly, level := b.tx.inherited()
+	event := txnmode.Rollback
 	if end.Chain && b.tx.mode == txnmode.ReadLocks {
 		event = txnmode.Begin
 	} else if end.Keep {

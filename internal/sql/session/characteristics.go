@@ -8,6 +8,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 )
 
 // characteristics are from SET TRANSACTION, for one transaction alone. Each is nil if the session's variable decides.
@@ -19,6 +20,16 @@ func (tx *txnManager) defaultReadOnly() bool {
 		return *tx.next.readOnly
 	}
 	return tx.vars.ReadOnly
+}
+
+// inherited returns the characteristics of a transaction that begins now. As in MySQL, it has those of one that it ends, by BEGIN or AND CHAIN.
+func (tx *txnManager) inherited() (readOnly bool, readCommitted *bool) {
+	if !tx.begun() || tx.mode == txnmode.ReadLocks || tx.mode == txnmode.Past { // the client did not ask for these to be read-only
+		return tx.defaultReadOnly(), tx.next.readCommitted
+	} else if !tx.mode.Explicit() && tx.main == nil { // a savepoint alone begins nothing in MySQL
+		return tx.vars.ReadOnly, nil
+	}
+	return tx.mode.ReadOnly(), tx.next.readCommitted
 }
 
 var errInTransaction = sqlerr.InTransaction.New("Transaction characteristics can't be changed while a transaction is in progress")
