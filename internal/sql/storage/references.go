@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -48,7 +49,7 @@ func (d *Database) recordForeignKeys(ctx *sql.Context, old, now []catalog.Foreig
 	// A parent's record holds all its children's keys, so it is not rewritten for each of them.
 	for _, parent := range slices.Sorted(maps.Keys(dropped)) {
 		gone := keysByName(dropped[parent])
-		err := d.editEntry(ctx, parent, func(e *catalog.Entry) {
+		err := d.editParent(ctx, parent, func(e *catalog.Entry) {
 			e.Children = slices.DeleteFunc(e.Children, func(child catalog.ForeignKey) bool { return gone[child.Name] != nil })
 		})
 		if err != nil {
@@ -56,7 +57,7 @@ func (d *Database) recordForeignKeys(ctx *sql.Context, old, now []catalog.Foreig
 		}
 	}
 	for _, parent := range slices.Sorted(maps.Keys(added)) {
-		err := d.editEntry(ctx, parent, func(e *catalog.Entry) {
+		err := d.editParent(ctx, parent, func(e *catalog.Entry) {
 			e.Children = append(e.Children, added[parent]...)
 			slices.SortFunc(e.Children, func(a, b catalog.ForeignKey) int { return cmp.Compare(a.Name, b.Name) })
 		})
@@ -65,6 +66,14 @@ func (d *Database) recordForeignKeys(ctx *sql.Context, old, now []catalog.Foreig
 		}
 	}
 	return nil
+}
+
+// editParent changes the list of a table's children, which like any DDL on that table waits for LOCK TABLES.
+func (d *Database) editParent(ctx *sql.Context, parent string, edit func(*catalog.Entry)) error {
+	if err := session(ctx).UseTable(ctx, d, tablelock.Claim{Table: catalog.Fold(parent), Mode: tablelock.AsParent}); err != nil {
+		return err
+	}
+	return d.editEntry(ctx, parent, edit)
 }
 
 func keysByName(keys []catalog.ForeignKey) map[string]*catalog.ForeignKey {

@@ -32,6 +32,8 @@ const (
 	Write
 	// ForUpdate is a read that says so. Its session takes it for one of the others.
 	ForUpdate
+	// AsParent adds or drops a foreign key that refers to the table. It is a Write that the session's own Read lock allows.
+	AsParent
 )
 
 // Claim names a table, by its folded name, and a mode.
@@ -41,7 +43,7 @@ type Claim struct {
 }
 
 func (c Claim) conflictsWith(other Claim) bool {
-	return c.Table == other.Table && (c.Mode == Write || other.Mode == Write)
+	return c.Table == other.Table && (c.Mode != Read || other.Mode != Read)
 }
 
 // Claims is what one LOCK TABLES takes.
