@@ -118,7 +118,8 @@ const (
 
 // binder binds one statement. Its methods fail with sqlerr.Abort.
 type binder struct {
-	toClient sqlparser.SelectStatement // the query whose rows the statement returns, if any
+	toClient  sqlparser.SelectStatement // the query whose rows the statement returns, if any
+	assigning *sqlparser.Select         // see assigningBlock
 
 	ctx      *sql.Context
 	catalog  Catalog
@@ -209,6 +210,7 @@ func (b *binder) selectStatement(top *scope, ast sqlparser.SelectStatement) {
 	if top.into = ast.GetInto(); top.into == nil && b.options.ValueFor == nil {
 		b.toClient = ast
 	}
+	b.assigning = assigningBlock(ast)
 	b.contexts.expectItems(ast, []sql.Type{b.options.ValueFor})
 	rel := b.query(top, ast)
 	if ast.GetInto() == nil {

@@ -225,7 +225,7 @@ func (b *binder) variable(s *scope, v variableName) expr.Expr {
 		return must(b.build.SystemVariable(v.name, v.system))
 	}
 	b.out.Variables = append(b.out.Variables, must(expr.TypeOfVariable(b.ctx, strings.ToLower(v.name))))
-	return must(b.build.UserVariable(v.name))
+	return b.afterInto(s, "@"+v.name, must(b.build.UserVariable(v.name)))
 }
 
 func (b *binder) assignVariable(s *scope, ast parse.Assign) expr.Expr {

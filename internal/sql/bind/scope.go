@@ -140,7 +140,7 @@ func spell(name *sqlparser.ColName) string {
 // innermost query that knows the name wins.
 func (b *binder) resolve(s *scope, name *sqlparser.ColName) expr.Expr {
 	if v := b.localVariable(s, name); v != nil {
-		return v
+		return b.afterInto(s, spell(name), v)
 	}
 	for at := s; at != nil; at = at.outer {
 		if e := b.resolveIn(at, name, at.block != s.block); e != nil {

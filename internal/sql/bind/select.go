@@ -80,6 +80,9 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 	if oneGroup {
 		order = nil // so it may name any column, as it does when an ORM counts the rows of an ordered query
 	}
+	if ast == b.assigning {
+		q.checkInto(having, order)
+	}
 	b.noteMaterialized(q, order)
 	s.meanings.noteBlock(q)
 	if q.isGrouped() {

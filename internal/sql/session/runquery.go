@@ -156,8 +156,9 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 		return nil
 	}
 	var row sql.Row
+	var several bool
 	err := r.execute(q, env, func() error {
-		if row != nil {
+		if several = row != nil; several {
 			return sql.ErrMoreThanOneRow.New()
 		}
 		row = output.RowOf(env, q.Results)
@@ -173,7 +174,7 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !several { // as in MySQL, the first of several rows is assigned
 		return err
 	}
 	if row == nil {
@@ -185,6 +186,9 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 		if err := procedure.Assign(env.Ctx, req.Locals, name.String(), from); err != nil {
 			return err
 		}
+	}
+	if several {
+		return err
 	}
 	r.noteRows(1, max(1, env.FoundRows))
 	out.AddOK(types.NewOkResult(1))

@@ -1,0 +1,11 @@
+# `SELECT ... INTO` assigned all its variables at once
+
+- **Found by** a comparison with MySQL 8.4.
+- **How it showed.** `SELECT a + 1, a INTO a, b` gave `b` the old `a`, where MySQL gives the new. After error 1172, a handler found nothing assigned, where MySQL has assigned the first row.
+- **Cause.** MySQL assigns each item before it evaluates the next. Varve assigned a whole row, after the query had ended.
+- **Fix.** The binder takes a later item's mention of the variable for the earlier item, converted to the variable's type. The arguments of aggregates and window functions keep the old value.
+  In a subquery, under `DISTINCT`, or in an item that is sorted, grouped or filtered by, MySQL's answer depends on its plan, so Varve gives 1235. The first row is assigned before 1172 is raised.
+- **Test.** `sql/wire/testdata/into.txt`, whose outcomes are from MySQL 8.4.
+- **Cost.** The refusals. `SELECT b, a INTO a, b` no longer swaps, as it does not in MySQL.
+- **Wrong guesses.** Running the query again for each variable would have changed the meaning of its `WHERE`.
+- **Still open.** A stored function, a derived table or a `UNION` still reads the old value, since none of them is bound as part of that select list.
