@@ -40,7 +40,10 @@ func (b *binder) afterInto(s *scope, name string, variable expr.Expr) expr.Expr 
 func (q *block) checkInto(having expr.Expr, order []plan.SortKey) {
 	var late plan.ColumnSet
 	isLate := func(e expr.Expr) bool {
-		return plan.Reads(e).Meets(late) || expr.Contains(e, func(e expr.Expr) bool { _, is := e.(*expr.JustAssigned); return is })
+		return plan.Reads(e).Meets(late) || expr.Contains(e, func(e expr.Expr) bool {
+			_, is := e.(*expr.JustAssigned)
+			return is
+		})
 	}
 	for _, it := range q.items {
 		if !isLate(it.value) {
