@@ -122,12 +122,7 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 	if !t.valid() { // leaves little to check under the mutex
 		return base.Commit{}, ErrConflict
 	}
-	commit, err := t.appendWithPermit(ctx, prepared, changes)
-	if err == errPostponed {
-		prepared.Discard()
-		return t.append(ctx)
-	}
-	return commit, err
+	return t.appendWithPermit(ctx, prepared, changes)
 }
 
 // record returns the batch to append, and what each of its writes has kept.
@@ -136,9 +131,6 @@ func (t *Txn) record() (kv.Batch, []Parts, error) {
 	err := cmp.Or(t.writes.notes.addTo(&batch), t.writes.notes.checkCover(batch, t.writes.needNotes))
 	return batch, kept, err
 }
-
-// errPostponed means that the commit must first wait for a SkipLocked scan: see scan.postponeInserts.
-var errPostponed = errors.New("the commit has been postponed")
 
 // Chain says that the database's only other writers are waiting for this transaction: see wal.InChain.
 func (t *Txn) Chain() { t.chained = true }
@@ -177,11 +169,8 @@ func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint, permit
 	if !t.valid() || t.barriers != m.barriers.Load() {
 		return base.Commit{}, ErrConflict
 	}
-	m.appending.Add(1) // first, so that a scan which postpones this commit too late waits to see it
+	m.appending.Add(1)
 	defer m.appending.Add(1)
-	if t.scheduler.Postponed() {
-		return base.Commit{}, errPostponed
-	}
 	if invariants.Enabled {
 		invariants.Must("txn", t.reads.checkCurrent(m.recent.load()))
 	}

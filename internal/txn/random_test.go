@@ -47,12 +47,12 @@ type solo struct {
 }
 
 // skip drops the rows that a SkipLocked cursor may have passed over on its way to row, or to the end. They are those
-// that were committed at some time from after to before. A row that came later is a phantom, and stays.
-func (s *solo) skip(cursor int, row string, after, before base.Seq) {
+// that were committed at some time from after to before, and those that were being inserted. Any other is a phantom, and stays.
+func (s *solo) skip(cursor int, row string, after, before base.Seq, inserts []string) {
 	states := s.states[after:min(int(before)+1, len(s.states))]
 	for rows := &s.cursors[cursor]; len(*rows) > 0 && (*rows)[0] != row; *rows = (*rows)[1:] {
 		key, _, _ := strings.Cut((*rows)[0], "=")
-		if !slices.ContainsFunc(states, func(state table) bool { return state[key] != "" }) {
+		if !slices.Contains(inserts, key) && !slices.ContainsFunc(states, func(state table) bool { return state[key] != "" }) {
 			return
 		}
 	}
@@ -136,6 +136,52 @@ type fuzzer struct {
 
 	claims bool    // half its scans are SkipLocked
 	skips  [2]bool // whether each cursor is
+	found  [2]bool // and whether it has given a row
+	wishes *wishes // may be nil unless it claims
+}
+
+// wishes has the keys that open transactions have asked to lock for writing.
+type wishes struct {
+	mu   sync.Mutex
+	open map[*fuzzer][]string
+	met  map[*fuzzer][]string // those of the others, while it is in during
+}
+
+func (w *wishes) add(f *fuzzer, key string) {
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.open[f] = append(w.open[f], key)
+	for other := range w.met {
+		if other != f {
+			w.met[other] = append(w.met[other], key)
+		}
+	}
+}
+
+func (w *wishes) end(f *fuzzer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.open, f)
+}
+
+// during returns the keys that others may have had locked while a function ran.
+func (w *wishes) during(f *fuzzer, run func()) []string {
+	w.mu.Lock()
+	w.met[f] = nil
+	for other, keys := range w.open {
+		if other != f {
+			w.met[f] = append(w.met[f], keys...)
+		}
+	}
+	w.mu.Unlock()
+	run()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer delete(w.met, f)
+	return w.met[f]
 }
 
 func (f *fuzzer) key() string { return fmt.Sprintf("k%02d", f.IntN(f.keys)) }
@@ -203,6 +249,9 @@ func (f *fuzzer) get() error {
 }
 
 func (f *fuzzer) getKey(key string, access Access) error {
+	if access.Mode == Update {
+		f.wishes.add(f, key)
+	}
 	v, err := f.txn.Get(f.ctx, []byte(key), access)
 	f.inherited = f.inherited || f.txn.Follows() && f.txn.Pipelined() && access.Wait == Block // nobody else may
 	if err == nil {
@@ -219,7 +268,7 @@ func (f *fuzzer) open() {
 	if f.skips[i] = f.claims && f.IntN(2) == 0; f.skips[i] {
 		access = Access{Mode: Share + Mode(min(1, f.IntN(4))), Wait: SkipLocked, Explicit: true}
 	}
-	f.cursors[i] = f.txn.Scan(f.ctx, span, dir, access)
+	f.cursors[i], f.found[i] = f.txn.Scan(f.ctx, span, dir, access), false
 	f.attempt.did(func(s *solo) bool {
 		s.cursors[i] = s.data.rows(span, dir)
 		return true
@@ -230,16 +279,14 @@ func (f *fuzzer) next() error {
 	i := f.IntN(2)
 	for n := 1 + f.IntN(3); n > 0 && f.cursors[i] != nil; n-- {
 		it := f.cursors[i]
-		if !it.Next() {
+		if !f.advance(i) {
 			f.cursors[i] = nil
 			if it.Err() == nil {
-				f.maySkip(i, "")
 				f.attempt.did(func(s *solo) bool { return len(s.cursors[i]) == 0 }, "next %d: end", i)
 			}
 			return it.Err()
 		}
 		row := fmt.Sprintf("%s=%s", it.Key(), it.Value().Data())
-		f.maySkip(i, row)
 		f.attempt.did(func(s *solo) bool {
 			same := len(s.cursors[i]) > 0 && s.cursors[i][0] == row
 			if same {
@@ -251,19 +298,31 @@ func (f *fuzzer) next() error {
 	return nil
 }
 
-func (f *fuzzer) maySkip(cursor int, row string) {
+// advance moves a cursor on, and tells the oracle what it may have skipped. One that finds no row at all may skip no insert.
+func (f *fuzzer) advance(cursor int) (moved bool) {
+	it, row := f.cursors[cursor], ""
 	if !f.skips[cursor] {
-		return
+		return it.Next()
+	}
+	inserts := f.wishes.during(f, func() { moved = it.Next() })
+	if moved {
+		row, f.found[cursor] = fmt.Sprintf("%s=%s", it.Key(), it.Value().Data()), true
+	} else if it.Err() != nil {
+		return false
+	} else if !f.found[cursor] {
+		inserts = nil
 	}
 	after, before := f.attempt.after, f.txn.m.db.Stats().Appended
 	f.attempt.did(func(s *solo) bool {
-		s.skip(cursor, row, after, before)
+		s.skip(cursor, row, after, before, inserts)
 		return true
-	}, "skip %d up to commit %d", cursor, before)
+	}, "skip %d up to commit %d, and %v", cursor, before, inserts)
+	return moved
 }
 
 func (f *fuzzer) write() (err error) {
 	key, data := f.key(), fmt.Sprint(f.Uint32())
+	f.wishes.add(f, key)
 	if f.IntN(4) == 0 {
 		if err = f.txn.Delete(f.ctx, []byte(key)); err == nil {
 			f.attempt.did(func(s *solo) bool {
@@ -364,8 +423,9 @@ func fuzzWith(w *world, seed uint64, with fuzzOptions) {
 		attempts, acked = append(attempts, f.attempt), max(acked, commit.Seq)
 		return err
 	}
+	wanted := &wishes{open: map[*fuzzer][]string{}, met: map[*fuzzer][]string{}}
 	for client := range uint64(8) {
-		f := &fuzzer{Rand: rand.New(rand.NewPCG(seed, client)), ctx: w.Context(), keys: []int{6, 20, 60, 99, 40}[seed%5], claims: with.claims}
+		f := &fuzzer{Rand: rand.New(rand.NewPCG(seed, client)), ctx: w.Context(), keys: []int{6, 20, 60, 99, 40}[seed%5], claims: with.claims, wishes: wanted}
 		wg.Go(func() {
 			for range 40 {
 				opts := Options{ReadOnly: f.IntN(10) == 0, Pipelined: with.pipelined && f.IntN(10) > 0}
@@ -380,6 +440,7 @@ func fuzzWith(w *world, seed uint64, with fuzzOptions) {
 				for ; Restartable(err); err = record(f) {
 					f.txn.Restart()
 				}
+				wanted.end(f)
 				if err != nil {
 					w.Error(err)
 				}

@@ -31,7 +31,7 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 	value, err := t.get(ctx, writes, key, access)
 	if err != nil {
 		if access.Wait == SkipLocked && errors.Is(err, ErrLocked) {
-			err = t.recordIfAbsent(ctx, key)
+			_, err = t.recordIfAbsent(ctx, key)
 		}
 		return nil, err
 	}
@@ -41,17 +41,17 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 }
 
 // recordIfAbsent adds a locked key to the read set if it does not exist, since there is then no row to skip.
-func (t *Txn) recordIfAbsent(ctx context.Context, key []byte) error {
+func (t *Txn) recordIfAbsent(ctx context.Context, key []byte) (absent bool, _ error) {
 	for {
 		if value, err := t.fetch(ctx, key); err != nil || value != nil {
-			return err
+			return false, err
 		}
 		if t.reads.add(kv.Point(key)) {
 			t.show(key, shownRead{})
-			return nil
+			return true, nil
 		}
 		if err := t.advance(); err != nil {
-			return err
+			return false, err
 		}
 	}
 }

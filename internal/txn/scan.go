@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/varvedb/varve/internal/engine/db"
@@ -77,10 +76,8 @@ type scan struct {
 	// These are for SkipLocked.
 	claimed bool      // it has locked a key
 	exposed []kv.Span // gaps that it has read, and could not lock
+	inserts []kv.Span // keys that it has left out of its gaps, since others had locked them
 }
-
-// maxExposedGaps bounds scan.exposed. Validation alone protects any others.
-const maxExposedGaps = 64
 
 func (s *scan) Next() bool {
 	for !s.done {
@@ -200,77 +197,6 @@ func (s *scan) claim(step kv.Span, found bool) (current, shown bool, err error) 
 	}
 	current, err = s.record(step, step)
 	return current, found, err
-}
-
-// claimUnlessLocked is claim for SkipLocked. Only a key that another has locked is left out of the read
-// set, never the gap before it. The gap gets a Share lock, which holds off inserts but no other such
-// scan. If it cannot have one, even by postponing inserts, validation alone protects it.
-func (s *scan) claimUnlessLocked(step kv.Span, found bool) (current, shown bool, err error) {
-	if !s.trusted.Covers(step) {
-		return false, false, nil
-	}
-	gap, read := step, step
-	if found {
-		key := kv.Point(s.key)
-		if s.dir == kv.Ascending {
-			gap.End = key.Start
-		} else {
-			gap.Start = key.End
-		}
-		if s.access.OnlyGaps {
-			read = gap
-		} else if err := s.t.excuseOwnInsert(s.ctx, &s.writes, s.key, s.t.lockToRead(s.ctx, key, s.access)); errors.Is(err, ErrLocked) {
-			read, found = gap, false
-		} else if err != nil {
-			return false, false, err
-		}
-	}
-	locked, err := s.lockGap(gap)
-	if err != nil || !s.trusted.Covers(step) {
-		return false, false, err
-	}
-	if !read.Empty() {
-		if current, err = s.record(step, read); !current {
-			return false, false, err
-		}
-	}
-	if !locked && len(s.exposed) < maxExposedGaps {
-		s.exposed = append(s.exposed, gap)
-	}
-	s.claimed = s.claimed || found
-	return true, found, s.postponeInserts()
-}
-
-// lockGap takes a Share lock on a gap, unless that would mean waiting. Either way it moves to the newest state.
-func (s *scan) lockGap(gap kv.Span) (locked bool, _ error) {
-	if gap.Empty() {
-		return true, nil
-	}
-	share := s.access
-	share.Mode = Share
-	err := s.t.lockToRead(s.ctx, gap, share)
-	if errors.Is(err, ErrLocked) {
-		return false, s.t.advanceOrFail(gap)
-	}
-	return true, err
-}
-
-// postponeInserts takes the exposed gaps from those who are inserting there, once the scan has claimed a key
-// and so has something to lose by a conflict. Workers that only poll an empty queue postpone nobody.
-func (s *scan) postponeInserts() error {
-	if !s.claimed || len(s.exposed) == 0 {
-		return nil
-	}
-	share := s.access
-	share.Mode, share.Gap = Share, true
-	for _, gap := range s.exposed {
-		if err := s.t.lockToRead(s.ctx, gap, share); err != nil && !errors.Is(err, ErrLocked) {
-			return err
-		}
-	}
-	s.exposed = nil
-	s.t.m.awaitAppend() // if it was too late for an insert, the conflict is better found before the client has its rows
-	return s.t.advanceOrFail(nothing)
 }
 
 // record adds part of a step to the read set. It returns false if the step may be out of date.

@@ -20,7 +20,7 @@ The shares are of the transactions that found a job.
 | by priority, and workers enqueue too | 10 | 17% | 0 | 200 | 159 |
 
 The cost is the producers'. Their longest insert took 2.2 s, where it had taken 0.6 s, so they made about a quarter fewer jobs. Autocommit producers lost about a twentieth at most.
-A `COMMIT` can now wait for a worker, [for up to five seconds](a-long-job-failed-a-producers-commit.md).
+A `COMMIT` could then wait for a worker, until [a later fix let scans skip such rows](a-long-job-failed-a-producers-commit.md).
 
 At first a commit did not look at its locks again once it had waited for them. Scans took them in that moment often enough to leave up to 7% of conflicts, so it now looks just before its append.
 

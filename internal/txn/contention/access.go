@@ -11,8 +11,8 @@ type Access struct {
 	Explicit bool
 	// Preempts has it take away the locks in its way that are not Explicit, instead of waiting for them.
 	Preempts bool
-	// Gap says that a SkipLocked access has found no key in its span. So any key that is locked there is being
-	// inserted, and the access may make that insert wait: see lock/postpone.go.
+	// Gap says that a SkipLocked access has found no key in its span. So whoever waits for a key there means to
+	// insert it, and the access may go first: see lock/postpone.go.
 	Gap bool
 	// OnlyGaps has a SkipLocked scan show every key, and neither lock nor validate any: it protects only the gaps
 	// between them. That is for a caller which reads the keys that it needs again, in an order of its own.

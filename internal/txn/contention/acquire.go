@@ -44,12 +44,11 @@ func (s *Scheduler) LockToCommit(ctx context.Context) error {
 	if err := s.lockDeferred(ctx); err != nil {
 		return err
 	}
-	s.locks.TakePostponed() // it is about to wait for whoever that was
 	for _, r := range s.locks.Lost() {
 		if !s.txn.Valid() {
 			return ErrConflict
 		}
-		if err := s.regain(ctx, r); err != nil {
+		if err := s.acquire(ctx, r); err != nil {
 			return err
 		}
 	}
@@ -105,7 +104,7 @@ func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error
 		s.guessedRight(span, !granted)
 	}
 	switch {
-	case granted, s.onlyPostponed(span):
+	case granted:
 		return nil
 	case !r.NoWait && !s.txn.Valid():
 		return ErrConflict // do not queue for nothing
@@ -125,6 +124,11 @@ func (s *Scheduler) acquireOrDefer(ctx context.Context, r lock.Request) error {
 	}
 	s.deferred = append(s.deferred, r)
 	return nil
+}
+
+// LockedKeys is lock.Owner.LockedKeys.
+func (s *Scheduler) LockedKeys(span kv.Span, limit int) []kv.Span {
+	return s.locks.LockedKeys(span, limit)
 }
 
 // Outwait is lock.Owner.Outwait.

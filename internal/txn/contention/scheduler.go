@@ -95,8 +95,6 @@ type Scheduler struct {
 	locks           *lock.Owner // nil if the transaction is read-only
 	requests        int         // in this attempt
 	deadlocked      bool
-	postponements   int         // of its commit
-	commitBy        time.Time   // when it stops waiting for those, or zero if it has not begun to
 	parent          *Scheduler  // if it is a child
 	childDeadlocked atomic.Bool // one of its children has lost a deadlock on its behalf
 	nonPreemptible  atomic.Bool // keeps its locks through a stall

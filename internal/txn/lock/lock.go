@@ -54,7 +54,7 @@ const (
 	// Soft is a guess that the owner is about to need the lock. It may be taken
 	// once Request.Grace has passed, and never causes a deadlock.
 	Soft Grip = iota
-	// Revocable may be taken while the owner is stalled, or by a request that Postpones or Preempts it.
+	// Revocable may be taken while the owner is stalled, or by a request that Preempts it.
 	// If it is Temporary, it may also be taken for a request that has used half of its Timeout, unless its owner insists.
 	Revocable
 	// Firm is never taken.
@@ -70,15 +70,12 @@ type Request struct {
 	Temporary bool
 
 	// NoWait fails with ErrLocked instead of waiting. Such a request takes Soft
-	// locks at once, since a guess must not fail it, and no others unless it Postpones them.
+	// locks at once, since a guess must not fail it, and no others.
 	NoWait bool
-	// Postpones lets a NoWait request put off those who are inserting keys in its span. It takes their
-	// Revocable locks, and goes ahead of their requests for a while: see postpone.go.
+	// Postpones lets a NoWait request go ahead of those who are waiting to insert keys in its span: see postpone.go.
 	Postpones bool
 	// Preempts lets a request take Soft and Revocable locks at once. It is for work that will void their owners' anyway.
 	Preempts bool
-	// Postponed marks a lock in Owner.Lost that such a request took.
-	Postponed bool
 	// Follows lets an Exclusive request for one key be granted behind retired locks: see chain.go.
 	Follows bool
 	// Dismissible lets Table.Trim end the wait.
@@ -119,7 +116,6 @@ type Owner struct {
 	last   Request // the latest that was granted, if its Span has an End
 	robbed atomic.Bool
 
-	postponed atomic.Bool // see TakePostponed
 	overruled atomic.Bool // see Overruled
 	insists   atomic.Bool // see Insist
 

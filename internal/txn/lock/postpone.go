@@ -1,25 +1,40 @@
 package lock
 
-import "time"
+import (
+	"bytes"
+	"slices"
+	"time"
 
-// A SKIP LOCKED scan may not wait for an insert that is under way in a gap. If that insert committed
-// first, the scan would fail validation, and its client may have done a whole job by then. So the
-// scan takes the gap, and the insert waits for it at its commit, as if it had come a moment later.
-
-const (
-	// maxPostponement is how long a waiting insert may be overtaken. Scans that overlap could otherwise keep it out for ever.
-	maxPostponement = time.Second
-	// maxPostponedLocks spares a large transaction, which would have to wait for one scan after another.
-	maxPostponedLocks = 256
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-func (h *hold) postponable() bool {
-	return h.grip == Revocable && h.entry.span.IsPoint() && !h.chained() && len(h.owner.holds) <= maxPostponedLocks
-}
+// A SKIP LOCKED scan may not wait for the inserts in its gaps. It skips those that have their locks: see LockedKeys.
+// One that is still waiting for its lock would fail the scan's validation, when its client may have done a whole job.
+// So the scan goes ahead of it, as if the insert had come a moment later.
+
+// maxPostponement is how long a waiting insert may be overtaken. Scans that overlap could otherwise keep it out for ever.
+const maxPostponement = time.Second
 
 func (w *waiter) postponable() bool {
 	return w.Grip == Revocable && w.Span.IsPoint() && time.Since(w.since) < maxPostponement
 }
 
-// TakePostponed reports whether a request that Postpones has taken one of the owner's locks since the last call.
-func (o *Owner) TakePostponed() bool { return o.postponed.Load() && o.postponed.Swap(false) }
+// LockedKeys returns, in order, up to limit of the single keys in span that other owners have locked to write.
+func (o *Owner) LockedKeys(span kv.Span, limit int) []kv.Span {
+	keys := o.table.lockedKeys(&claim{Request: Request{Span: span, Mode: Shared}, owner: o}, limit)
+	slices.SortFunc(keys, func(a, b kv.Span) int { return bytes.Compare(a.Start, b.Start) })
+	return keys
+}
+
+func (t *Table) lockedKeys(c *claim, limit int) (keys []kv.Span) {
+	t.mu.Lock()
+	defer t.unlock()
+	for e := range t.index.overlapping(c.Span) {
+		if len(keys) >= limit {
+			break
+		} else if e.span.IsPoint() && slices.ContainsFunc(e.holds, func(h *hold) bool { return h.grip != Soft && c.excludes(h) }) {
+			keys = append(keys, e.span.Clone())
+		}
+	}
+	return keys
+}

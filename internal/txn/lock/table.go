@@ -120,7 +120,7 @@ func (c *claim) mayTake(h *hold) bool {
 	case h.grip == Firm, h.retired && len(h.entry.holds) > 1:
 		return false
 	case c.NoWait:
-		return h.grip == Soft || c.Postpones && h.postponable()
+		return h.grip == Soft
 	}
 	return h.owner.stalls > 0 || h.grip == Soft && time.Since(h.since) >= h.grace
 }
@@ -243,10 +243,6 @@ func (t *Table) takeLocked(c *claim) {
 	}
 	for _, h := range slices.Backward(taken) { // so that a follower goes before its leader could oust it
 		t.revokeLocked(h)
-		if o := h.owner; c.Postpones && h.grip == Revocable {
-			o.lost[len(o.lost)-1].Postponed = true
-			o.postponed.Store(true)
-		}
 	}
 }
 

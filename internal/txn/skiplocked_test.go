@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,13 +17,13 @@ func TestOverlappingWorkersPostponeAnInsertOnlyForAWhile(t *testing.T) {
 			w.set(loadKey(i), "job")
 		}
 		producer, began := w.Begin(Options{}), time.Now()
-		w.put(producer, "a", "urgent")
 
 		conflicts := make(chan bool, jobs)
 		for i := range jobs {
 			time.AfterFunc(time.Duration(i)*30*ms, func() { conflicts <- w.workOnAJob() != nil })
 		}
 		time.Sleep(ms)
+		w.put(producer, "a", "urgent")
 		w.commit(producer)
 		if waited := time.Since(began); waited < time.Second || waited > 1500*ms {
 			w.Errorf("the insert took %v", waited)
@@ -55,22 +56,28 @@ func (w *world) workOnAJob() error {
 	return err
 }
 
-func TestALongJobNeitherFailsAnInsertNorHoldsItUpForLong(t *testing.T) {
-	for _, lockTimeout := range []time.Duration{time.Second, time.Minute} {
+func TestAProducerAndAWorkerWithALongJobBothCommitAtOnce(t *testing.T) {
+	for _, jobs := range []int{1, 1000} {
 		inWorld(t, func(w *world) {
 			w.set("d", "job")
-			producer, worker := w.Begin(Options{LockTimeout: lockTimeout}), w.Begin(Options{})
+			producer, worker := w.Begin(Options{}), w.Begin(Options{})
 			defer worker.Abort()
-			w.put(producer, "a", "new")
-			w.put(producer, "b", "new")
+			for i := range jobs {
+				w.put(producer, fmt.Sprint("a", i), "new")
+				w.put(producer, fmt.Sprint("e", i), "new")
+			}
 			w.claimAll(worker)
 
 			began := time.Now()
-			if _, err := producer.Commit(w.Context()); err != nil || time.Since(began) > 6*time.Second {
-				w.Errorf("the commit took %v: %v", time.Since(began), err)
+			if _, err := producer.Commit(w.Context()); err != nil || time.Since(began) > time.Second {
+				w.Errorf("the producer's commit took %v: %v", time.Since(began), err)
 			}
-			if err := worker.Delete(w.Context(), []byte("d")); !Restartable(err) {
-				w.Errorf("the worker, who missed the new jobs, got %v", err)
+			err := worker.Delete(w.Context(), []byte("d"))
+			if err == nil {
+				_, err = worker.Commit(w.Context())
+			}
+			if err != nil {
+				w.Errorf("the worker got %v", err)
 			}
 		})
 	}
