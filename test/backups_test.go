@@ -376,7 +376,9 @@ func TestAnOldBackupIsRecovered(t *testing.T) {
 	s.varve(0, "2 rows.*no corruption", "check", "shop", "--store", "file://"+dir+"/source") // whose manifest has a pin
 	s.varve(0, "3 rows.*no corruption", "check", "twig", "--store", url)
 	s.varve(0, "", "recover", "--all", "--from", url)
-	s.varve(0, "", "recover", "shop", "--from", url, "--as", "early", "--to", readFile(t, dir+"/time"))
+	const shop = "d018be9fd6138ce2d2874279159a40e3"
+	s.varve(2, "give an ID.*"+shop, "recover", "shop", "--from", url, "--as", "early", "--to", readFile(t, dir+"/time"))
+	s.varve(0, "", "recover", shop, "--from", url, "--as", "early", "--to", readFile(t, dir+"/time"))
 	s.varve(0, "shop +live +720h", "history")
 	clerk, err := sql.Open("mysql", "clerk:secret@tcp("+s.MySQL+")/")
 	must(t, err)
@@ -504,4 +506,34 @@ func TestRecoveryFailsIfItLeavesOutAnAccountOrARoleOfRoots(t *testing.T) {
 	east.varve(0, "", "backup", "--all", "--to", url)
 	west.varve(1, "`ops`@`%` is not whole.*`root`@`10.%` is not whole", "recover", "--all", "--from", url)
 	west.varve(1, "`root`@`10.%` is not whole", "recover", "--all", "--from", url)
+}
+
+func TestOneTenantsCorruptBackupKeepsNoOtherFromBeingRecovered(t *testing.T) {
+	t.Parallel()
+	s, dir := startSite(t), t.TempDir()
+	s.commit("CREATE DATABASE tiny")
+	s.varve(0, "", "backup", "tiny", "--to", "file://"+dir)
+	manifests, _ := filepath.Glob(dir + "/backup/*/manifest")
+	s.commit("CREATE DATABASE shop", "CREATE USER clerk")
+	s.varve(0, "", "backup", "--all", "--to", "file://"+dir)
+	for pattern, want := range map[string]string{manifests[0] + "/*": "tiny was left out", dir + "/backup/name/*/*": "cannot say whether"} {
+		objects, _ := filepath.Glob(pattern)
+		whole := readFile(t, objects[0])
+		must(t, os.WriteFile(objects[0], []byte(whole[1:]), 0o666))
+		startSite(t).varve(1, "shop is ready.*1 new accounts.*"+want+".*corrupt", "recover", "--all", "--from", "file://"+dir)
+		must(t, os.WriteFile(objects[0], []byte(whole), 0o666))
+	}
+}
+
+func TestACorruptArchiveOfTheSystemDatabaseHoldsUpNoOtherBackup(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := startSite(t, "--store", "file://"+dir+"/store")
+	s.commit("CREATE DATABASE shop", "CREATE USER clerk")
+	s.Stop()
+	archives, _ := filepath.Glob(dir + "/store/" + strings.Repeat("0", 32) + "/archive/*")
+	must(t, os.WriteFile(archives[0], make([]byte, len(readFile(t, archives[0]))), 0o666))
+	s = startSite(t, "--store", "file://"+dir+"/store")
+	s.varve(1, "names and accounts is not backed up.*corrupt", "backup", "--all", "--to", "file://"+dir+"/vault")
+	startSite(t).varve(0, "shop is ready.*1 new accounts", "recover", "--all", "--from", "file://"+dir+"/vault")
 }

@@ -103,7 +103,15 @@ func urlForNodes(url string) (string, error) {
 }
 
 func (b *backupRun) call(ctx context.Context, subject, name string, args ...any) ([]map[string]string, error) {
+	return b.callUntil(ctx, func(error) bool { return false }, subject, name, args...)
+}
+
+// callUntil is call, but returns a hopeless error even with --follow.
+func (b *backupRun) callUntil(ctx context.Context, hopeless func(error) bool, subject, name string, args ...any) ([]map[string]string, error) {
 	rows, err := b.admin.insist(ctx, func(err error, failingFor time.Duration) bool {
+		if hopeless(err) {
+			return false
+		}
 		again := isFailover(err, failingFor) ||
 			b.follow && !hasCode(err, sqlerr.UnknownDatabase) && (b.worked.Load() || classify(err).status != exitUsage && !hasCode(err, sqlerr.Unsupported))
 		if again {

@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // parallelDatabases bounds the connections of a command that works on every database. A round takes
@@ -20,8 +22,9 @@ const mostPasses = 3
 // fleetBackup is the state of varve backup --all.
 type fleetBackup struct {
 	*backupRun
-	stops map[string]context.CancelFunc // by ID
-	names map[string]string             // likewise
+	stops  map[string]context.CancelFunc // by ID
+	names  map[string]string             // likewise
+	damage error                         // that has kept the last pass from backing up the system database
 
 	// These are guarded by mu.
 	rounds map[string]map[string]string // the last of each database, by ID; nil before the first
@@ -37,7 +40,7 @@ func (b *backupRun) everything(ctx context.Context) (any, string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for pass, more := 1, true; more; pass++ {
-		databases, err := b.call(ctx, "the accounts", "backup_accounts", b.to, b.mode())
+		databases, err := f.backUpAccounts(ctx)
 		if err != nil {
 			return nil, "", err
 		}
@@ -51,11 +54,26 @@ func (b *backupRun) everything(ctx context.Context) (any, string, error) {
 			more = anyNew && pass < mostPasses
 		}
 	}
-	if err := f.wait(ctx); err != nil {
+	if err := errors.Join(f.wait(ctx), f.damage); err != nil {
 		return nil, "", err
 	}
 	rounds := slices.SortedFunc(maps.Values(f.rounds), func(a, b map[string]string) int { return strings.Compare(a["name"], b["name"]) })
 	return append([]map[string]string{}, rounds...), fmt.Sprintf("%d databases and the accounts are backed up", len(rounds)), nil
+}
+
+// backUpAccounts returns the databases. Corruption of the system database's history holds up none of them.
+func (f *fleetBackup) backUpAccounts(ctx context.Context) ([]map[string]string, error) {
+	isCorrupt := func(err error) bool { return hasCode(err, sqlerr.Corrupted) }
+	databases, err := f.callUntil(ctx, isCorrupt, "the accounts", "backup_accounts", f.to, f.mode())
+	f.damage = nil
+	if !isCorrupt(err) {
+		return databases, err
+	}
+	f.damage = fmt.Errorf("the history of names and accounts is not backed up until this object is put back, or leaves the longest retention: %v", classify(err))
+	if f.follow {
+		f.cmd.PrintErrln(f.damage)
+	}
+	return f.call(ctx, "the accounts", "backup_accounts", f.to, f.mode(), "sample")
 }
 
 // keepTo starts on the databases that are new, and stops following those that have been dropped.

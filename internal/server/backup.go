@@ -24,7 +24,7 @@ func (p *Process) backupCommands() map[string]session.Command {
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "until", "periods", "copied_bytes", "mark"}},
 		"recover": {Args: 3, Optional: 3, Run: p.withURL(1, p.logged("recover", p.recoverDatabase)),
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "source_id", "lost", "grants"}},
-		"backup_accounts":   {Args: 1, Optional: 1, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.backupAccounts)},
+		"backup_accounts":   {Args: 1, Optional: 2, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.backupAccounts)},
 		"backup_departures": {Args: 2, Columns: []string{"name", "id", "until", "mark"}, Run: p.withMark(1, p.departures)},
 		"backup_last_round": {Args: 4, Columns: []string{"obstacle", "mark"}, Run: p.withMark(1, p.lastRound)},
 		"recover_accounts":  {Args: 1, Optional: 3, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},

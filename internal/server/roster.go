@@ -59,13 +59,19 @@ func (p *Process) noteFollowing(ctx context.Context, state *system.State, store,
 	return p.system.Apply(ctx, system.Change{Backups: system.BackupsChange{store: until}})
 }
 
-// backupAccounts takes a URL and "follow", and returns the databases that are left to back up.
+// backupAccounts takes a URL, "follow" and "sample", and returns the databases that are left to back up.
 func (p *Process) backupAccounts(ctx context.Context, args []string) (rows [][]string, _ error) {
 	store, err := p.lifecycleManager.Env.Stores.At(ctx, args[0])
 	if err != nil {
 		return nil, err
 	}
-	state, err := p.lifecycleManager.BackupSystem(ctx, store, p.storeID)
+	backUp := p.lifecycleManager.BackupSystem
+	if sample, err := isMode(args[2], "sample"); err != nil {
+		return nil, err
+	} else if sample {
+		backUp = p.lifecycleManager.SampleSystem
+	}
+	state, err := backUp(ctx, store, p.storeID)
 	if err != nil {
 		return nil, err
 	}

@@ -7,3 +7,5 @@
 - **A second tester broke that**, with a left-over that was first backed up after the new cluster's database. Now no holder is given if another had the name at the same time, and has a later commit.
 - **Tests.** `TestAMovedTenantIsRecoveredAsItIsOnItsNewCluster` and `TestANameThatTwoClustersHaveIsNotGivenTheOneThatWasLeftBehind`.
 - **Cost.** None. The model of recoveries has one cluster, which is why it missed this.
+- **A third tester broke that.** For a time that both clusters claimed, the one with the later commit was given. That could be a database recovered to an earlier time, or a left-over in which `AS OF` had made an empty commit.
+  Such a time now needs an ID, unless the rival's rounds had ended before it, and before the other's last commit. Test: `TestATimeThatTwoClustersClaimNeedsAnID`.

@@ -8,5 +8,6 @@
 - **Tests.** `TestTheLastRosterOfRelease030IsCheckedAgainstEachRound` and `TestABackupOfRelease030GivesANameNoDatabaseThatHadLostIt`.
 - **Cost.** A few more reads for each database that is recovered from such a backup.
 
-**What remains.** For a time before a name's first round, its first holder is given, though another database that was never backed up may have had the name then. Refusing that would refuse every recovery to a time before an old backup began.
-A database that was dropped and undropped is given for the times in between, since its rounds on both sides have the name. The rosters could tell. That has not been tried.
+**The guesses have since been deleted.** They still gave a name's first holder for times before its first round, and a database for times when it lay dropped. The last roster was trusted for all later times.
+Samples cannot show what happened between them. So a time in such a backup now needs an ID, which the refusal lists, and `recover --all --to` gives what the samples agree on, says so, and has the status 1.
+A recovery without `--to` works as before. Tests: `TestABackupOfRelease030NeedsAnIDForATime` and `TestTheLastRosterOfRelease030IsNotTrustedForLaterTimes`.

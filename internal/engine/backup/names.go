@@ -95,20 +95,20 @@ func (h holder) got(name string) (at base.Timestamp) {
 	return at
 }
 
-// had reports whether one of some holders is known to have been the only one with a name at a time. Without a Naming, its rounds on
-// both sides must have that name, and no rival may be in sight: a copy may have got the name at any time before it was entered.
-func (s *Store) had(ctx context.Context, h holder, all []holder, name string, at base.Timestamp) (bool, error) {
-	if h.id.String() == name {
-		return true, nil
-	} else if h.Naming != nil {
-		return h.Naming[name].Hold(at) && !slices.ContainsFunc(all, func(rival holder) bool {
-			return h.isOutlivedBy(rival, name) && rival.Periods[0].From <= at
-		}), nil
-	}
-	before, after, err := s.Around(ctx, h.Manifest, at)
-	return err == nil && before.Name == name && after.Name == name && h.entered <= at && !slices.ContainsFunc(all, func(rival holder) bool {
-		return rival != h && (rival.Naming == nil && rival.Periods.Hold(at) || h.entered < rival.entered && rival.entered <= at)
-	}), err
+// had reports whether one of some holders is known to have been the only one with a name at a time. Without a Naming
+// that is never known: a name can pass to another database, and back, between two rounds.
+func (h holder) had(name string, at base.Timestamp, all []holder) bool {
+	return h.id.String() == name || h.Naming[name].Hold(at) && !slices.ContainsFunc(all, func(rival holder) bool { return rival.contests(h, name, at) })
+}
+
+// contests reports whether it may have had a name at a time in another cluster than that of a holder, which knows nothing of it.
+// It does not if it had fallen silent, and the other has been entered and has committed since.
+func (h holder) contests(other holder, name string, at base.Timestamp) bool {
+	lastSeen := h.Periods.Until()
+	claims := h.Naming[name].Hold(at) || h.Naming == nil && h.Name == name
+	existed := min(h.Periods[0].From, h.entered) <= at
+	isOver := lastSeen < at && other.entered <= at && lastSeen < other.Latest.Archived.Time
+	return h != other && claims && existed && !isOver && other.Naming[name].Hold(min(at, lastSeen))
 }
 
 // databases returns those that have been entered or, if none has, the one that has the name as its ID.
@@ -174,14 +174,7 @@ func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look L
 	if len(holding) == 0 {
 		return Found{}, errOutside(at, found...)
 	}
-	var known []holder
-	for _, h := range holding {
-		if had, err := s.had(ctx, h, slices.Concat(found, unfinished), name, at); err != nil {
-			return Found{}, err
-		} else if had {
-			known = append(known, h)
-		}
-	}
+	known := slices.DeleteFunc(holding, func(h holder) bool { return !h.had(name, at, found) })
 	if len(known) != 1 {
 		return Found{}, fmt.Errorf("%w: it has no one database that is known to have been called %q at %v, so give an ID instead: it holds %s", ErrRefused, name, at, describe(found))
 	}

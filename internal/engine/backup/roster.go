@@ -21,6 +21,8 @@ type Roster struct {
 	Format   version.Cluster `json:"format"`
 	// Settings are the statements that set the default retention and the global variables.
 	Settings []string `json:"settings"`
+	// Stopgap says that it stands in for a backup of the system database, which was corrupt.
+	Stopgap bool `json:"stopgap,omitempty"`
 }
 
 // Entry is a database of a Roster.
@@ -36,7 +38,7 @@ type RosterLink struct {
 }
 
 // IsSuperseded reports whether the backup of the system database has taken the place of later rosters.
-func (r *Roster) IsSuperseded() bool { return r.Format >= version.Release040 }
+func (r *Roster) IsSuperseded() bool { return r.Format >= version.Release040 && !r.Stopgap }
 
 func (s *Store) rosters() chain[RosterLink, *RosterLink] {
 	return chain[RosterLink, *RosterLink]{s, "roster/"}

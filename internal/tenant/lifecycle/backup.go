@@ -155,6 +155,18 @@ func (s *Manager) BackupSystem(ctx context.Context, store *backup.Store, cluster
 	return state, err
 }
 
+// SampleSystem stands in for a BackupSystem that has met corruption, so that the databases can still be backed up.
+// It stores the present names, accounts and settings, unless the backup has earlier ones with their history.
+func (s *Manager) SampleSystem(ctx context.Context, store *backup.Store, cluster string) (*system.State, error) {
+	state, err := s.System.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	roster := s.Roster(state)
+	roster.Cluster, roster.Stopgap = cluster, keepsHistoryOfNames(state)
+	return state, store.WhileAnswering(ctx, func(ctx context.Context) error { return store.SetRoster(ctx, roster) })
+}
+
 func (s *Manager) copySystem(ctx context.Context, store *backup.Store, cluster string, format version.Cluster) (*system.State, error) {
 	d, err := s.open(ctx, base.SystemDatabase)
 	if err == nil {

@@ -99,7 +99,10 @@ func (l lastRun) choose(ctx context.Context, d backup.Entry, into *Cluster) erro
 	for i := len(holders) - 1; i == len(holders)-1 || i >= 0 && l.state.WasReplaced(holders[i]); i-- {
 		id := holders[i].ID
 		m, err := l.store.Last(ctx, id, l.look)
-		if err != nil {
+		if base.IsCorruption(err) {
+			into.Lacks = append(into.Lacks, leftOutAsCorrupt(d, err))
+			return nil
+		} else if err != nil {
 			return err
 		}
 		switch until := m.Periods.Until(); {
@@ -120,6 +123,10 @@ func (l lastRun) choose(ctx context.Context, d backup.Entry, into *Cluster) erro
 	return nil
 }
 
+func leftOutAsCorrupt(d backup.Entry, damage error) string {
+	return fmt.Sprintf("%s was left out, since its backup is damaged; put the object back, and recover it alone: %v", d.Name, damage)
+}
+
 // keepEarlierName recovers a database under the name of its last round, unless another has had that since.
 func (l lastRun) keepEarlierName(d backup.Entry, name string, into *Cluster) {
 	if holders := l.state.Holders(name); name != d.Name && (len(holders) == 0 || holders[len(holders)-1].ID == d.ID) {
@@ -134,6 +141,9 @@ func (l lastRun) keepEarlierName(d backup.Entry, name string, into *Cluster) {
 func (l lastRun) noticeSuccessor(ctx context.Context, d backup.Entry, into *Cluster) error {
 	found, err := l.store.Find(ctx, d.Name, backup.End, backup.Glance)
 	if errors.Is(err, backup.ErrRefused) { // only among backups that are older than the names
+		return nil
+	} else if base.IsCorruption(err) {
+		into.Lacks = append(into.Lacks, fmt.Sprintf("the backup cannot say whether %s has passed to another database since %v: %v", d.Name, l.until, err))
 		return nil
 	} else if found.Manifest != nil && found.Latest.DB != d.ID && found.Periods.Until() > l.until && found.Naming[d.Name].Until() == backup.End {
 		into.Lacks = append(into.Lacks, fmt.Sprintf("the names and accounts are those of %v; %s has since passed to database %v, which varve recover %[2]s gives", l.until, d.Name, found.Latest.DB))

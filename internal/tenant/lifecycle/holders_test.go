@@ -117,3 +117,62 @@ func TestABackupOfRelease030GivesNoReplacedDatabaseWhoseSuccessorWasRenamed(t *t
 		r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: backup.End})), backup.ErrRefused)
 	})
 }
+
+func TestATimeThatTwoClustersClaimNeedsAnID(t *testing.T) {
+	withVault(t, func(east *rig, _ *simstore.Store) {
+		west := east.another()
+		lost := east.create("shop").ID()
+		east.say("shop", "first")
+		earlier := later()
+		east.say("shop", "second")
+		covered := later()
+		east.backUp("shop", false)
+		uncovered := later()
+		west.must(second(west.Recover(west.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "shop", At: earlier})))
+		west.say("shop", "west")
+		later()
+		west.backUp("shop", false)
+		since := later()
+		west.backUp("shop", false)
+		for _, at := range []base.Timestamp{covered, uncovered} {
+			west.refused(second(west.Recover(west.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: at})), backup.ErrRefused)
+		}
+		west.recovered(lifecycle.RecoveryRequest{Database: lost.String(), At: covered}, "second")
+		west.recovered(lifecycle.RecoveryRequest{Database: "shop", At: since}, "west")
+	})
+}
+
+// At each time another database had the name, and no round saw that.
+func TestABackupOfRelease030NeedsAnIDForATime(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		id := r.create("next").ID().String()
+		r.say("next", "next")
+		beforeFirstRound := later()
+		r.must(r.Rename(r.ctx, "next", "", "shop", true))
+		r.backUp("shop", false)
+		handovers["replace"](r)
+		whileDropped := later()
+		r.must(r.Rename(r.ctx, "shop", "", "failed", false))
+		r.must(second(r.Undrop(r.ctx, id, "shop")))
+		r.backUp("shop", false)
+		for _, at := range []base.Timestamp{beforeFirstRound, whileDropped} {
+			r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: at})), backup.ErrRefused)
+			r.recovered(lifecycle.RecoveryRequest{Database: id, At: at}, "next")
+		}
+		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: backup.End}, "next")
+	})
+}
+
+func TestTheLastRosterOfRelease030IsNotTrustedForLaterTimes(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.setPassword("app", "old")
+		r.runBackup("", "", toTheEnd)
+		r.setPassword("app", "new")
+		at := later()
+		r.runBackup("", "shop", toTheEnd)
+		r.cluster("", at, "accounts and settings at .* are not known")
+		r.cluster("", backup.End, "^$")
+	})
+}

@@ -255,6 +255,9 @@ func TestARecoveryThatCannotFinishItsCopySaysWhy(t *testing.T) {
 	})
 }
 
+// onlyUnsure is all that a cluster lacks if the rosters around its time agree.
+const onlyUnsure = "^[^/]* are not known for sure[^/]*$"
+
 func TestRostersStillServeForTheTimesBeforeTheSystemDatabasesHistory(t *testing.T) {
 	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
 		r.create("shop")
@@ -266,7 +269,7 @@ func TestRostersStillServeForTheTimesBeforeTheSystemDatabasesHistory(t *testing.
 		}
 		r.must(r.System.Apply(r.ctx, system.Change{Finalise: version.Release040}))
 		r.runBackup("", "", toTheEnd)
-		if c := r.cluster("", at, "^$"); len(c.Databases) != 1 {
+		if c := r.cluster("", at, onlyUnsure); len(c.Databases) != 1 {
 			t.Errorf("it has %v", c.Databases)
 		}
 	})
@@ -309,7 +312,7 @@ func TestABackupOfRelease030HasTheSettingsOfTheRoundsAroundATime(t *testing.T) {
 			r.runBackup("", "", toTheEnd)
 			times = append(times, later())
 		}
-		if c := r.cluster("", times[0], "^$"); c.Own[id].Pace != 10 {
+		if c := r.cluster("", times[0], onlyUnsure); c.Own[id].Pace != 10 {
 			t.Errorf("its settings are %+v", c.Own[id])
 		}
 		r.cluster("", times[1], "the settings of shop changed")

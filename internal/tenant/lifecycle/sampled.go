@@ -16,7 +16,7 @@ import (
 )
 
 // sampledCluster is FindCluster for a backup of release 0.3.0, which has only a roster for each run that found a change.
-// What two rosters agree on is taken to have held between them. The rest is left to the operator.
+// It gives what the rosters around a time agree on, but cannot vouch even for that: a run that found no change looks like no run.
 // later is the backup of the system database, which is empty, or begins after the time that is asked for.
 func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, later *backup.Manifest, r RecoveryRequest) (c Cluster, _ error) {
 	before, after, err := store.Rosters(ctx, r.At)
@@ -36,10 +36,10 @@ func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, later
 		return c, fmt.Errorf("%w: its names and accounts, %s%v/, are missing", backup.ErrRefused, backup.Prefix, base.SystemDatabase)
 	case before == nil:
 		before = after
-		c.Lacks = []string{fmt.Sprintf("the names, accounts and settings at %v are not known; these are the first that were backed up, at %v", r.At, after.Written)}
 	case after == nil || before.Written == r.At:
 		after = before
 	}
+	c.noticeUnsampled(r.At, before.Written)
 	c.Roster, c.Own = before.Roster, map[base.DatabaseID]system.Settings{}
 	between := fmt.Sprintf("at an unknown time between %v and %v", before.Written, after.Written)
 	c.keepAgreedAccounts(after.Roster, s.AccountName, between)
@@ -47,6 +47,12 @@ func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, later
 		err = c.noticeRivals(ctx, store, before.Written)
 	}
 	return c, err
+}
+
+func (c *Cluster) noticeUnsampled(at, sampled base.Timestamp) {
+	if at != backup.End && at != sampled {
+		c.Lacks = append(c.Lacks, fmt.Sprintf("the names, accounts and settings at %v are not known for sure, so check them; these were backed up at %v", at, sampled))
+	}
 }
 
 // keepAgreedAccounts also reports a change of the settings.
@@ -71,6 +77,9 @@ func (c *Cluster) noticeRivals(ctx context.Context, store *backup.Store, since b
 	for i, d := range c.Databases {
 		group.Go(func() (err error) {
 			passed[i], err = store.HasRivalSince(ctx, d, since)
+			if base.IsCorruption(err) {
+				passed[i], err = true, nil
+			}
 			return err
 		})
 	}
@@ -98,12 +107,16 @@ func (c *Cluster) keepAgreedDatabases(ctx context.Context, store *backup.Store, 
 	all := slices.Concat(both, one)
 	backups := make([]*backup.Manifest, len(all))
 	before, after := slices.Clone(backups), slices.Clone(backups)
+	damage := make([]error, len(all))
 	var group errgroup.Group
 	group.SetLimit(parallelBackups)
 	for i, d := range all {
 		group.Go(func() (err error) {
 			if backups[i], err = store.Last(ctx, d.ID, backup.Glance); err == nil && backups[i].Latest != nil {
 				before[i], after[i], err = store.Around(ctx, backups[i], at)
+			}
+			if base.IsCorruption(err) {
+				damage[i], err = err, nil
 			}
 			return err
 		})
@@ -116,6 +129,8 @@ func (c *Cluster) keepAgreedDatabases(ctx context.Context, store *backup.Store, 
 		m, isAgreed := backups[i], i < len(both)
 		isNew := !isAgreed && slices.Contains(later, d)
 		switch {
+		case damage[i] != nil:
+			c.Lacks = append(c.Lacks, leftOutAsCorrupt(d, damage[i]))
 		case m.Latest == nil:
 			c.Lacks = append(c.Lacks, fmt.Sprintf("%s is lost, since no round of it had ended; varve recover %[1]s gives any earlier database of that name", d.Name))
 		case isAgreed && after[i].Name != d.Name:
