@@ -116,14 +116,21 @@ func TestMovingInHoldsUpNoMigrationAtTheSource(t *testing.T) {
 	m := newMoving(t, startOldMariaDB(t), node, "shop")
 	m.inSession("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
 	importer := m.start("--follow").untilItSays(readyForCutover)
-	m.inSession("ALTER TABLE t ADD id SERIAL")
-	importer.until("it has locked the table", func() bool {
-		_, err := m.source.Exec("LOCK TABLES t WRITE NOWAIT; UNLOCK TABLES")
-		return err != nil || strings.Contains(importer.output(), "copied again")
-	})
-	time.Sleep(100 * time.Millisecond) // or it might still have the global lock
-	m.inSession("SET lock_wait_timeout = 100; ALTER TABLE t ADD later INT")
-	importer.untilItSays(readyForCutover)
+	for try := 0; !strings.Contains(importer.output(), "to let DDL at the source go on"); try++ { // the DDL may come too early or too late
+		if try == 20 {
+			t.Fatalf("no snapshot has given way:\n%s", importer.output())
+		}
+		table := fmt.Sprint("t", try)
+		copied := func() bool { return strings.Contains(importer.output(), table+" copied again") }
+		m.inSession("CREATE TABLE " + table + " AS SELECT n FROM t; ALTER TABLE " + table + " ADD id SERIAL")
+		importer.until("it has locked the table", func() bool {
+			_, err := m.source.Exec("LOCK TABLES " + table + " WRITE NOWAIT; UNLOCK TABLES")
+			return err != nil || copied()
+		})
+		time.Sleep(100 * time.Millisecond) // or it might still have the global lock
+		m.inSession("SET lock_wait_timeout = 100; ALTER TABLE " + table + " ADD later INT")
+		importer.until("it has copied the table", copied)
+	}
 	m.cutOver(0)
 	m.expectEqual()
 }

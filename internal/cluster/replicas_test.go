@@ -131,10 +131,16 @@ func TestQueryWhoseFunctionNeedsTheOwnerGoesThereBeforeItSendsRows(t *testing.T)
 		"insert job with recursive n (i) as (select 1 union all select i + 1 from n where i < 900) select i, repeat('x', 1000) from n",
 		"create function locked() returns int return is_used_lock('job')",
 		"create function listed() returns int return (select count(*) from information_schema.tables where table_schema = 'd')")
-	for _, function := range []string{"locked()", "listed()"} {
-		if got := r.reader("c").run("select body, if(id = 900, " + function + ", 0) from job"); strings.Count(got, "(") != 900 {
-			t.Errorf("with %s, got %.60s", function, got)
+	c := r.reader("c")
+	expect := func(call, last string) { // the rows fill several batches
+		got := c.run("select repeat(body, 10), if(id = 900, " + call + ", 0) from job")
+		if strings.Count(got, "x 0)") != 899 || !strings.HasSuffix(got, "x "+last+")") {
+			t.Errorf("with %s, got %d rows, which end with %s", call, strings.Count(got, "("), got[max(0, len(got)-30):])
 		}
+	}
+	for call, last := range map[string]string{"ifnull(locked(), 1)": "1", "listed()": "2"} {
+		r.wantReplica("the same query without a function", func() { expect("7", "7") })
+		expect(call, last)
 	}
 }
 
