@@ -122,7 +122,14 @@ func (b *binder) scalarSubquery(s *scope, ast *sqlparser.Subquery) expr.Expr {
 	if row, ok := givenRow(rel); ok {
 		return row.value
 	}
-	return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: expr.WithoutMembers(nullable(rel.columns[0].Column))}
+	return scalarOf(rel)
+}
+
+// scalarOf returns the value of a subquery that has one column. MySQL puts the expression of one with no FROM in its place.
+func scalarOf(rel relation) *plan.Subquery {
+	value := nullable(rel.columns[0].Column)
+	value.Merged = rel.from != nil && len(rel.from.block.ast.From) == 0
+	return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: expr.WithoutMembers(value)}
 }
 
 // isNullOrZeroDate binds IS NULL in a WHERE, of a DATE or DATETIME column that is declared NOT NULL.
@@ -178,7 +185,7 @@ func (b *binder) call(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
 	case name == "any_value" && len(ast.Exprs) == 1:
 		e := b.arguments(s, ast.Exprs)[0]
 		s.block.anyValue = s.block.anyValue.Union(plan.Reads(e))
-		return e
+		return must(b.build.Call("coalesce", e)) // which it is in MySQL
 	case expr.IsAggregate(name):
 		return b.aggregate(s, name, ast.Exprs, ast.Distinct, nil)
 	}

@@ -109,16 +109,13 @@ func (b *binder) operand(s *scope, ast sqlparser.Expr, rows *[]*plan.Subquery) (
 		rel := b.subquery(s, ast)
 		if row, ok := givenRow(rel); ok {
 			return row
+		} else if len(rel.columns) == 1 {
+			return operand{value: scalarOf(rel)}
 		}
-		subquery := &plan.Subquery{Kind: plan.Scalar, Plan: rel.node}
 		for _, c := range rel.columns {
 			c.Column = nullable(c.Column)
 		}
-		if len(rel.columns) == 1 {
-			subquery.Value = expr.WithoutMembers(rel.columns[0].Column)
-			return operand{value: subquery}
-		}
-		*rows = append(*rows, subquery)
+		*rows = append(*rows, &plan.Subquery{Kind: plan.Scalar, Plan: rel.node})
 		return rowOf(rel)
 	}
 	if b.contexts.paramOf(ast) != nil {
@@ -183,7 +180,12 @@ func (b *binder) quantify(s *scope, op expr.Op, left operand, ast *sqlparser.Sub
 	rel := b.subquery(s, ast) // its quotients keep their hidden places, as those on the left do
 	if row, ok := givenRow(rel); ok {
 		return b.compare(op, left, row)
-	} else if !all {
+	}
+	for _, c := range rel.columns { // MySQL compares with their expressions
+		c.Column = new(*c.Column)
+		c.Merged = !c.Materialized
+	}
+	if !all {
 		return &plan.Subquery{Kind: plan.Any, Plan: rel.node, Value: b.compare(op, left, rowOf(rel))}
 	}
 	var fails expr.Expr

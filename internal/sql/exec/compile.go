@@ -18,6 +18,10 @@ type compiler struct {
 
 	scansDocuments bool
 
+	// These are nil unless the statement writes: see doubt.go.
+	doubts  map[plan.Node]doubting
+	doubtOf map[expr.ColumnID]expr.ColumnID // by computed column
+
 	// These describe where the node that is being compiled stands.
 	repeated bool         // it may run many times
 	limited  bool         // a Limit may take only its first few rows
@@ -48,6 +52,7 @@ func (c *compiler) compile(n plan.Node, above plan.ColumnSet) operator {
 		below = below.Union(plan.Reads(*e))
 		plan.EachSubquery(*e, c.subquery)
 	}
+	c.placeDoubts(n)
 	op := c.build(n, above, below)
 	if c.options.Measured != nil {
 		c.options.Measured[n] = new(plan.Measurement)
@@ -70,9 +75,9 @@ func (c *compiler) build(n plan.Node, above, below plan.ColumnSet) operator {
 		return c.jsonTable(n)
 	case *plan.Filter:
 		c.filter = n
-		return filter(n, c.compileFor(n.Exprs(), n.Input, below))
+		return filter(c.testOf(n), c.compileFor(n.Exprs(), n.Input, below))
 	case *plan.Project:
-		return project(n, c.compileFor(n.Exprs(), n.Input, below))
+		return project(n, c.doubts[n], c.compileFor(n.Exprs(), n.Input, below))
 	case *plan.Limit:
 		return c.limit(n, below)
 	case *plan.Join:
@@ -108,9 +113,9 @@ func (c *compiler) compileWhole(n plan.Node, above plan.ColumnSet) operator {
 	return c.compile(n, above)
 }
 
-// outputsIn lists those of a node's outputs that are in a set.
-func outputsIn(n plan.Node, set plan.ColumnSet) columns {
-	return slices.DeleteFunc(n.Outputs(), func(id expr.ColumnID) bool { return !set.Has(id) })
+// outputsIn lists those of a node's outputs that are in a set, and the doubts that its rows carry.
+func (c *compiler) outputsIn(n plan.Node, set plan.ColumnSet) columns {
+	return append(slices.DeleteFunc(n.Outputs(), func(id expr.ColumnID) bool { return !set.Has(id) }), c.doubts[n].carried...)
 }
 
 func readsOf(exprs []expr.Expr) (set plan.ColumnSet) {

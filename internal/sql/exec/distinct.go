@@ -81,7 +81,7 @@ func (s *keySet) close() {
 }
 
 func (c *compiler) distinct(n *plan.Distinct, above plan.ColumnSet) operator {
-	keys, kept := keyOf(n.Keys), outputsIn(n.Input, above)
+	keys, kept := keyOf(n.Keys), c.outputsIn(n.Input, above)
 	input := c.compile(n.Input, above.Union(keys.reads()))
 	return func(x *execution, yield func() error) error {
 		set := newKeySet(x)

@@ -47,6 +47,7 @@ func Compile(st *plan.Statement, options *Options) (*Program, error) {
 	if options != nil {
 		c.options = *options
 	}
+	c.allowDoubtsInWrite(st.Root)
 	var results plan.ColumnSet
 	var shown []*expr.Expr
 	for _, result := range st.Results {
@@ -179,7 +180,7 @@ func evalAll(x *execution, exprs []expr.Expr, dst []any) ([]any, error) {
 
 func allHold(x *execution, conditions []expr.Expr) (bool, error) {
 	for _, condition := range conditions {
-		if holds, err := expr.Selects(x.Env, condition); err != nil || !holds {
+		if holds, err := expr.Holds(x.Env, condition); err != nil || !holds {
 			return false, err
 		}
 	}

@@ -17,7 +17,7 @@ type group struct {
 func (c *compiler) group(n *plan.Group, above, below plan.ColumnSet) operator {
 	g := &group{Group: n, keys: keyOf(n.Keys), calls: aggregateCalls(n.Aggregates)}
 	below = below.Union(g.keys.reads())
-	g.kept, g.whole = outputsIn(n.Input, above), outputsIn(n.Input, below)
+	g.kept, g.whole = c.outputsIn(n.Input, above), c.outputsIn(n.Input, below)
 	c.limited = c.limited && n.Streaming && len(n.Keys) > 0
 	input := c.compileFor(n.Exprs(), n.Input, below)
 	switch {

@@ -6,6 +6,7 @@ import (
 
 type join struct {
 	*plan.Join
+	on                  test
 	left, right         operator
 	leftKept, rightKept columns
 	decided             *stop // a semi-join or an anti-join has found a match
@@ -17,9 +18,9 @@ type join struct {
 }
 
 func (c *compiler) join(n *plan.Join, above, below plan.ColumnSet) operator {
-	j := &join{Join: n, decided: &stop{"a semi-join"}}
+	j := &join{Join: n, on: c.testOf(n), decided: &stop{"a semi-join"}}
 	later := above.Union(readsOf(n.On)).Union(sortKeyOf(n.Order).reads())
-	j.leftKept, j.rightKept = outputsIn(n.Left, later), outputsIn(n.Right, later)
+	j.leftKept, j.rightKept = c.outputsIn(n.Left, later), c.outputsIn(n.Right, later)
 	ofLeft := below.Union(plan.OuterColumns(n.Right))
 	j.left = c.compile(n.Left, ofLeft)
 	// A full join must remember which right rows have matched, so it hashes them even if on no key.
@@ -27,7 +28,7 @@ func (c *compiler) join(n *plan.Join, above, below plan.ColumnSet) operator {
 		c.repeated = true
 		j.right = c.compile(n.Right, below)
 		if len(n.Order) > 0 {
-			return j.inOrder(outputsIn(n.Left, ofLeft), outputsIn(n, above))
+			return j.inOrder(c.outputsIn(n.Left, ofLeft), c.outputsIn(n, above))
 		}
 		return j.nestedLoops
 	}
@@ -53,7 +54,7 @@ type matcher struct {
 
 // candidate is called with each right row that may match.
 func (m *matcher) candidate() error {
-	if holds, err := allHold(m.x, m.On); err != nil || !holds {
+	if holds, err := m.on.passes(m.x); err != nil || !holds {
 		return err
 	}
 	m.matched = true

@@ -74,7 +74,7 @@ func (m *materialized) close() {
 
 // materialize keeps a node's rows or, unless most is 0, so many of the first.
 func (c *compiler) materialize(n plan.Node, above plan.ColumnSet, most int) operator {
-	input, kept := c.compileWhole(n, above), outputsIn(n, above)
+	input, kept := c.compileWhole(n, above), c.outputsIn(n, above)
 	sources, slot, enough := c.sourcesOf(n), c.newSlot(), &stop{"a cached subquery"}
 	fill := func(x *execution, rows *Rows) error {
 		var row []any

@@ -31,7 +31,7 @@ func (c *compiler) prefetch(n *plan.Prefetch, above plan.ColumnSet) operator {
 
 // inBatches is prefetch, and also reads ahead the large values in some columns.
 func (c *compiler) inBatches(n *plan.Prefetch, above plan.ColumnSet, large columns) operator {
-	input, kept, size, limited := c.compile(n.Input, above), outputsIn(n.Input, above), firstBatchRows, c.limited
+	input, kept, size, limited := c.compile(n.Input, above), c.outputsIn(n.Input, above), firstBatchRows, c.limited
 	if limited {
 		size = limitedBatchRows
 	}

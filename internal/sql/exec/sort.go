@@ -11,7 +11,7 @@ func (c *compiler) sort(n *plan.Sort, above, below plan.ColumnSet) operator {
 	if top == c.statement.CountsFoundRows {
 		top = nil
 	}
-	return sorted(c.compileWhole(n.Input, below), sortKeyOf(n.Keys), outputsIn(n.Input, above), top)
+	return sorted(c.compileWhole(n.Input, below), sortKeyOf(n.Keys), c.outputsIn(n.Input, above), top)
 }
 
 // sorted yields some columns of its input's rows in order: all of them, or at least those that top takes.

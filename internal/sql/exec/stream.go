@@ -77,13 +77,13 @@ func values(n *plan.Values) operator {
 	}
 }
 
-func filter(n *plan.Filter, input operator) operator {
-	if len(n.Conditions) == 0 {
+func filter(t test, input operator) operator {
+	if len(t.conditions)+len(t.settled) == 0 {
 		return input
 	}
 	return func(x *execution, yield func() error) error {
 		return input(x, func() error {
-			if holds, err := allHold(x, n.Conditions); err != nil || !holds {
+			if holds, err := t.passes(x); err != nil || !holds {
 				return err
 			}
 			return yield()
@@ -91,15 +91,11 @@ func filter(n *plan.Filter, input operator) operator {
 	}
 }
 
-func project(n *plan.Project, input operator) operator {
+func project(n *plan.Project, d doubting, input operator) operator {
 	return func(x *execution, yield func() error) error {
 		return input(x, func() error {
-			for _, c := range n.Computed {
-				v, err := c.Value.Eval(x.Env)
-				if err != nil {
-					return err
-				}
-				x.Columns[c.ID] = v
+			if err := d.compute(x, n.Computed); err != nil {
+				return err
 			}
 			return yield()
 		})

@@ -14,6 +14,8 @@ var isFalse, isTrue any = int64(0), int64(1)
 
 // Subquery implements plan.Executor.
 func (x *execution) Subquery(_ *expr.Env, s *plan.Subquery) (any, error) {
+	defer func(was bool) { x.Doubting = was }(x.Doubting)
+	x.Doubting = false // its rows may be kept for the next run
 	return x.program.subqueries[s](x)
 }
 
@@ -39,7 +41,7 @@ func (c *compiler) subquery(s *plan.Subquery) {
 	var compiled subquery
 	switch outer, inner := equalities(s); {
 	case s.Kind == plan.Scalar:
-		compiled = scalar(rows(2), outputsIn(s.Plan, reads), s.Value)
+		compiled = scalar(rows(2), c.outputsIn(s.Plan, reads), s.Value)
 	case s.Kind == plan.Exists:
 		compiled = anyRow(rows(1), nil)
 	case s.Cached && outer != nil:
@@ -150,7 +152,7 @@ func (t *inTable) close() {
 
 func (c *compiler) hashedIn(s *plan.Subquery, reads plan.ColumnSet, outer, inner keyMaker) subquery {
 	in := &hashedIn{
-		input: c.compileWhole(s.Plan, reads), value: s.Value, outer: outer, inner: inner, kept: outputsIn(s.Plan, reads),
+		input: c.compileWhole(s.Plan, reads), value: s.Value, outer: outer, inner: inner, kept: c.outputsIn(s.Plan, reads),
 		sources: c.sourcesOf(inner.over(s.Plan)), slot: c.newSlot(), unknown: &stop{"IN"},
 	}
 	return in.eval

@@ -27,7 +27,7 @@ type windowCall struct {
 }
 
 func (c *compiler) window(n *plan.Window, above, below plan.ColumnSet) operator {
-	w := &window{input: c.compileWhole(n.Input, below), partitionBy: keyOf(n.Partition), orderBy: sortKeyOf(n.OrderBy), kept: outputsIn(n.Input, above)}
+	w := &window{input: c.compileWhole(n.Input, below), partitionBy: keyOf(n.Partition), orderBy: sortKeyOf(n.OrderBy), kept: c.outputsIn(n.Input, above)}
 	for i := range n.Calls {
 		call := windowCall{WindowCall: &n.Calls[i]}
 		if call.Aggregate != nil {

@@ -109,7 +109,7 @@ var documentAsScalar = &Function{Name: "cast", Eval: func(a *Arguments) any {
 	if kindOf(a.call.t) == kindText {
 		return a.Text(0)
 	}
-	if _, misfit := a.at(0).storedNumber("double"); misfit != nil && !a.Env.InTable { // whose rows may have one already
+	if _, misfit := a.at(0).storedNumber("double"); misfit != nil && a.at(0).number() != "" {
 		a.Env.warn(errDocumentIsNoNumber.Number, "Invalid JSON value for CAST to DOUBLE from %.200s", a.call.args[0])
 	}
 	return a.at(0).convert(nil, a.call.t)

@@ -15,7 +15,7 @@ import (
 //   - IF and CASE ask the result that they choose. IF(billable, duration, 0) is the text 01:30:00, but the number 13000, and not 1.
 //   - A user variable converts the value that it has by now, whatever its type was when the statement began.
 //     And it cuts off a double's fraction, which everything else rounds.
-//   - AVG makes a signed integer from a double, and so takes 2.5 to 2.
+//   - AVG makes an integer from a double, and so takes 2.5 to 2.
 
 // loss is the set of the numbers that come out wrong if they are converted from an expression's value.
 type loss uint8
@@ -25,6 +25,12 @@ const (
 	losesFractions      // decimals and doubles
 	losesAll            // since the value is no longer the date, the time or the member that it was
 )
+
+// subquery is a plan.Subquery, which this package cannot name. Its Result is nil unless it is scalar.
+type subquery interface {
+	Expr
+	Result() Expr
+}
 
 func lossOf(e Expr) loss {
 	switch e := e.(type) {
@@ -44,6 +50,8 @@ func lossOf(e Expr) loss {
 		} else if e.isAverage {
 			return losesIntegers
 		}
+	case subquery:
+		return lossOf(e.Result()) & losesAll
 	}
 	return 0
 }
@@ -103,13 +111,13 @@ func asNumber(e Expr, to sql.Type) Expr {
 	case *shared:
 		return &shared{e.operand, asNumber(e.body, to), e.mention}
 	case *Column:
-		if e.isAverage && kindOf(to) != kindSigned {
-			return e
-		} else if e.isAverage {
-			return coerce(e, types.Float64)
+		if e.isAverage {
+			return apply(checkBigint, types.Float64, e).printedAs("%s")
 		} else if members := membersOf(e.Of); members != nil {
 			return backToMembers(e, members)
 		}
+		return apply(lostNumber, to, e)
+	case subquery:
 		return apply(lostNumber, to, e)
 	case *UserVariable:
 		if wanted == losesFractions {

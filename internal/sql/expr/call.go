@@ -192,7 +192,14 @@ func (a *Arguments) raw(i int) string {
 func (a *Arguments) Float(i int) float64 { return a.at(i).float(a.Env) }
 
 func (a *Arguments) decimal(i int) *apd.Decimal { return a.at(i).decimal(a.Env) }
-func (a *Arguments) bits(i int) uint64          { return a.at(i).bits(a.Env) }
+
+// bits cuts a double to the largest BIGINT in silence if the statement gave it, as MySQL does.
+func (a *Arguments) bits(i int) uint64 {
+	if f, ok := a.values[i].(float64); ok && f >= math.MaxInt64 && IsGiven(a.call.args[i]) {
+		return math.MaxInt64
+	}
+	return a.at(i).bits(a.Env)
+}
 
 func (a *Arguments) whole(i int) integer {
 	n, _ := a.at(i).whole(a.Env)

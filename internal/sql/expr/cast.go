@@ -65,6 +65,8 @@ var (
 			return a.Text(0)
 		case kindBytes:
 			return a.raw(0)
+		case kindSigned:
+			return int64(a.bits(0))
 		}
 		return a.at(0).convert(a.Env, to)
 	}}
@@ -122,8 +124,9 @@ func (b *Builder) Convert(e Expr, to sql.Type) Expr {
 	}
 	c := coerce(e, to)
 	c.written = true
-	// Unlike any other number, these read a choice's text or its date: see asNumber.
-	if from := kindOf(e.Type()); kindOf(to).isInteger() && from.isString() || kindOf(to) == kindYear && from.isTemporal() {
+	// Unlike any other number, these read a choice's text or its date, or an average's decimal: see asNumber.
+	if from := kindOf(e.Type()); kindOf(to).isInteger() && from.isString() || kindOf(to) == kindYear && from.isTemporal() ||
+		kindOf(to) == kindUnsigned && from == kindDecimal {
 		c.args[0] = e
 	} else if kindOf(to) == kindYear {
 		c.args[0] = asNumber(e, types.Int64)

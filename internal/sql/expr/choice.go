@@ -29,6 +29,7 @@ type choice struct {
 	loss    loss
 
 	isNumbers bool // asNumber has made it
+	isNullIf  bool // see forTime
 }
 
 // Null is the literal NULL.
@@ -84,7 +85,11 @@ func (b *Builder) nullIf(args []Expr) (Expr, error) {
 		if err != nil {
 			return nil, err
 		}
-		return b.Case(nil, []Expr{same}, []Expr{Null, first})
+		e, err := b.Case(nil, []Expr{same}, []Expr{Null, first})
+		if err == nil {
+			e.(*choice).isNullIf = true
+		}
+		return e, err
 	}
 	// MySQL evaluates it twice, which shows if it has an effect. Nested, that would double the expression at each level.
 	if Volatile(args[0]) && !Contains(args[0], isChoice) {
@@ -150,7 +155,7 @@ func (c *choice) results() (all []Expr) {
 func (c *choice) Type() sql.Type   { return c.t }
 func (c *choice) Children() []Expr { return c.operands }
 func (c *choice) WithChildren(children []Expr) Expr {
-	return &choice{operands: children, coalesces: c.coalesces, t: c.t, level: c.level, isNumbers: c.isNumbers}
+	return &choice{operands: children, coalesces: c.coalesces, t: c.t, level: c.level, isNumbers: c.isNumbers, isNullIf: c.isNullIf}
 }
 func (c *choice) coercibility() coercibility { return c.level }
 

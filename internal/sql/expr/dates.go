@@ -229,10 +229,8 @@ func timestamp(a *Arguments) any {
 // timeDiff is NULL unless both are dates with times, both dates alone, or both TIMEs.
 func timeDiff(a *Arguments) any {
 	if some(a.call.args, kind.hasDate) && !some(a.call.args, kindSpan.is) || a.hasDate(0) && a.hasDate(1) { // beside a date, text is one too
-		_, toKnown := a.at(0).anyDate(a.Env)
-		_, fromKnown := a.at(1).anyDate(a.Env)
-		to, from := a.at(0).moment(a.Env), a.at(1).moment(a.Env)
-		if !toKnown || !fromKnown || to.timed != from.timed {
+		to, from := a.at(0).endOfDifference(a.Env), a.at(1).endOfDifference(a.Env)
+		if !to.ok || !from.ok || to.timed != from.timed {
 			return nil
 		}
 		const ample = 10_000 * time.Hour
@@ -242,10 +240,26 @@ func timeDiff(a *Arguments) any {
 	}
 	to, toKnown := a.span(0)
 	from, fromKnown := a.span(1)
-	if !toKnown || !fromKnown {
+	if !toKnown || !fromKnown || a.at(0).isNumberBeyondSpan(a.Env) || a.at(1).isNumberBeyondSpan(a.Env) {
 		return nil
 	}
 	return a.clamp(to - from)
+}
+
+// endOfDifference reads a date for TIMEDIFF, to which the number 0 has a time of day, in any sql_mode.
+func (x value) endOfDifference(env *Env) reading {
+	r := x.moment(env)
+	if r.ok && isZeroDate(r.Time) && kindOf(x.t).isNumber() {
+		r.timed = true
+	} else {
+		_, r.ok = x.permittedDate(env)
+	}
+	return r
+}
+
+func (x value) isNumberBeyondSpan(env *Env) bool {
+	span, _, _ := x.anySpan(env)
+	return kindOf(x.t).isNumber() && span.Abs() > timespan.Max
 }
 
 func addSpan(a *Arguments, sign time.Duration) any {

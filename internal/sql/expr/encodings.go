@@ -56,8 +56,8 @@ var encodingFunctions = []*Function{
 		return int64(bigEndian(value{first, a.at(0).t}.raw(a.Env)))
 	}},
 	{"char", "i*", Result{"binary", func(d *draft) sql.Type { return stringType(sql.Collation_binary, 4*len(d.args)) }}, TakesNull, nil, characters},
-	{"bin", "i", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, 10, 2) }},
-	{"oct", "i", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, 10, 8) }},
+	{"bin", "s", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, 10, 2) }},
+	{"oct", "s", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, 10, 8) }},
 	{"conv", "sii", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, a.count(1, 0), a.count(2, 0)) }},
 	{"hex", "x", hexadecimalText, 0, times(2), toHex},
 	{"unhex", "s", encoded(true, 0.5), MayBeNull, times(1), fromHex},

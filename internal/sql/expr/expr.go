@@ -63,9 +63,12 @@ type Env struct {
 	// InTable says that one of a table's own expressions is being evaluated, whose results the table may have kept.
 	// Text that exceeds its character set must then give what it always has: see value.raw, stringOrder.in and Recheck.
 	InTable bool
+	// ForSharedIndex says that the previous release may yet search the index that the result goes into: see Arguments.member.
+	ForSharedIndex bool
 
-	// Forgives has those conditions of a write that joins tables which can only keep a row from being written: see Selects.
-	Forgives []Expr
+	// Doubting says that a bad value is not to fail a strict write yet, as the row may not be selected: see EvalOrDoubt.
+	// Whatever computes a value for other rows too must clear it meanwhile.
+	Doubting bool
 
 	// OK is the reply to a write, once it has run.
 	OK types.OkResult
@@ -78,6 +81,7 @@ type Env struct {
 	waitingBytes int64 // of the large values that enclosing expressions hold
 	quiet        bool  // nothing warns
 	badValue     error // see StrictError
+	doubt        any   // see EvalOrDoubt
 	refusal      error // see refuseIfKept and encodeWhole
 }
 

@@ -65,7 +65,7 @@ func (b *Builder) AddInterval(start, amount Expr, unitName string, back bool) (E
 	if back {
 		format = "(%s - interval %s "
 	}
-	c := apply(&Function{Name: "date_add", Traits: MayBeNull, Eval: s.eval}, s.resultOf(b, start, amount), start, amount)
+	c := apply(&Function{Name: "date_add", Traits: MayBeNull, Eval: s.eval}, s.resultOf(b, start, amount), forTime(start), amount)
 	c.level = coercible
 	return c.printedAs(format + strings.ToLower(unitName) + ")"), nil
 }
@@ -188,7 +188,7 @@ func (b *Builder) TimestampDiff(unitName string, from, to Expr) (Expr, error) {
 			return -wholeMonths(to, from) / units[0].size
 		}
 		return wholeMonths(from, to) / units[0].size
-	}}, types.Int64, from, to).printedAs("timestampdiff(" + strings.ToLower(units[0].name) + ", %s, %s)"), nil
+	}}, types.Int64, forTime(from), forTime(to)).printedAs("timestampdiff(" + strings.ToLower(units[0].name) + ", %s, %s)"), nil
 }
 
 func wholeMonths(from, to time.Time) int64 {
@@ -206,7 +206,7 @@ func (b *Builder) Extract(unitName string, e Expr) (Expr, error) {
 		return nil, errUnknownUnit(unitName)
 	}
 	f := &Function{Name: "extract", Traits: MayBeNull, Eval: func(a *Arguments) any { return extractUnits(a, units) }}
-	c := apply(f, types.Int64, e)
+	c := apply(f, types.Int64, forTime(e))
 	c.letters = "t"
 	if units[len(units)-1].isOfDays() {
 		c.letters = "d"

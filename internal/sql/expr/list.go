@@ -123,7 +123,7 @@ func (h *hashedList) fill(env *Env, in *InList) error {
 	}
 	keys, bytes := make(map[string]struct{}, len(in.List)), 0
 	for _, e := range in.List {
-		item, err := e.Eval(env)
+		item, err := evalForAllRows(env, e)
 		if err == nil {
 			h.scratch, err = in.Order.AppendKey(env, h.scratch[:0], item)
 		}

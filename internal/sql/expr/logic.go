@@ -43,7 +43,7 @@ func IsCondition(e Expr) bool {
 		return IsCondition(e.operand)
 	case *shared:
 		return IsCondition(e.body)
-	case interface{ Result() Expr }:
+	case subquery:
 		return e.Result() == nil // EXISTS, or a comparison with a subquery
 	}
 	return false

@@ -303,13 +303,24 @@ func (x value) isNumberInDocument() bool {
 	return !isText
 }
 
-// forTime takes an operand that is read as a date or a TIME. MySQL reads the text of a choice among documents, and so takes its number for one.
+// forTime takes an operand that is read as a date or a TIME. MySQL reads the text of a COALESCE or a NULLIF of documents, and so takes its number for one.
 func forTime(e Expr) Expr {
-	_, isNullIf := e.(*shared)
-	if kindOf(e.Type()) != kindJSON || !isChoice(e) && !isNullIf {
+	if kindOf(e.Type()) != kindJSON || !givesTextForTime(e) {
 		return e
 	}
 	return apply(documentsText, stringType(sql.Collation_utf8mb4_bin, unbounded), e).printedAs("%s")
+}
+
+func givesTextForTime(e Expr) bool {
+	switch e := e.(type) {
+	case *shared:
+		return givesTextForTime(e.body)
+	case *choice:
+		return e.coalesces || e.isNullIf || slices.ContainsFunc(e.results(), givesTextForTime)
+	case *Column:
+		return e.Merged && givesTextForTime(e.Of)
+	}
+	return false
 }
 
 var documentsText = &Function{Name: "documents_text", Eval: func(a *Arguments) any { return a.at(0).spelled() }}

@@ -46,7 +46,7 @@ type remembered struct {
 func (o *once) Eval(env *Env) (any, error) {
 	kept := State[remembered](env, o)
 	if !kept.known {
-		v, err := o.operand.Eval(env)
+		v, err := evalForAllRows(env, o.operand)
 		if err == nil {
 			_, err = env.keep(v)
 		}

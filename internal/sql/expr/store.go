@@ -132,8 +132,6 @@ func (x value) isBeyond(to sql.Type) bool {
 		return x.decimal(nil).Sign() < 0
 	case from == kindFloat && target == kindYear:
 		return x.float(nil) < 0 || x.float(nil) > 2155
-	case from == kindFloat && target == kindBit:
-		return x.float(nil) < math.MinInt64
 	}
 	return false
 }
@@ -313,6 +311,7 @@ func (x value) storeYear(env *Env) (any, *Misfit) {
 func (x value) storeBit(env *Env, to sql.Type) (any, *Misfit) {
 	var n uint64
 	var fits bool
+	var misfit *Misfit
 	if kindOf(x.t) == kindFloat {
 		x = x.withoutFraction()
 	}
@@ -324,13 +323,13 @@ func (x value) storeBit(env *Env, to sql.Type) (any, *Misfit) {
 		whole, fits, _ = x.storedWhole()
 		n = whole.bits()
 		if kindOf(x.t) == kindFloat { // which MySQL makes a signed integer first
-			n = x.bits(nil)
+			n, fits, misfit = x.bits(nil), true, unless(fits && x.float(nil) >= math.MinInt64, outOfRange)
 		}
 	}
 	if largest := uint64(math.MaxUint64) >> (64 - integerBits(to)); !fits || n > largest {
 		return largest, tooLong
 	}
-	return n, nil
+	return n, misfit
 }
 
 func (x value) storeMember(to sql.Type) (any, *Misfit) {

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -59,7 +60,10 @@ func (env *Env) warn(number int, format string, args ...any) {
 		return
 	}
 	i := slices.IndexFunc(strictCodes, func(code sqlerr.Code) bool { return code.Number == number })
-	if i >= 0 && env.badValue == nil {
+	if i >= 0 && env.Doubting && sql.LoadSqlMode(env.Ctx).Strict() {
+		env.doubt = cmp.Or(env.doubt, newDoubt(i, fmt.Sprintf(format, args...)))
+		return
+	} else if i >= 0 && env.badValue == nil {
 		env.badValue = strictCodes[i].New(format, args...)
 	}
 	if !env.quiet {
@@ -94,24 +98,55 @@ func (s *strict) Eval(env *Env) (any, error) {
 	return v, cmp.Or(err, StrictError(env))
 }
 
-// TakeBadLogarithm reports whether StrictError would be about a logarithm, and if so forgets that.
-func TakeBadLogarithm(env *Env) bool {
-	taken := env.badValue != nil && sqlerr.Translate(env.badValue).Num == errBadLogarithm.Number
-	if taken {
-		env.badValue = nil
+// Unjudged has nothing warn or fail a strict write until restore is called. It is for computing what a row already has.
+func (env *Env) Unjudged() (restore func() (metBadValue bool)) {
+	quiet, badValue := env.quiet, env.badValue
+	env.quiet, env.badValue = true, nil
+	return func() (met bool) {
+		met, env.quiet, env.badValue = env.badValue != nil, quiet, badValue
+		return met
 	}
-	return taken
 }
 
-// Selects is Holds for a condition by which a plan selects rows. Under a join it may be given a row that the join would not have
-// selected, and that must not fail a write. So there a row that it rejects is forgiven its bad values.
-func Selects(env *Env, condition Expr) (bool, error) {
-	before := env.badValue
+// HoldsOrBlames is Holds, but if the condition meets a bad value, StrictError returns the error that blame makes.
+func HoldsOrBlames(env *Env, condition Expr, blame func() error) (bool, error) {
+	wasGood := env.badValue == nil
 	holds, err := Holds(env, condition)
-	if !holds && env.badValue != nil && slices.Contains(env.Forgives, condition) {
-		env.badValue = before
+	if wasGood && env.badValue != nil {
+		env.badValue = blame()
 	}
 	return holds, err
+}
+
+// EvalOrDoubt is Eval, but in strict mode a bad value gives a doubt in place of its warning. A row can carry that like a column's value.
+func EvalOrDoubt(env *Env, e Expr) (v, doubt any, err error) {
+	outer, wasDoubting := env.doubt, env.Doubting
+	env.doubt, env.Doubting = nil, true
+	v, err = e.Eval(env)
+	doubt, env.doubt, env.Doubting = env.doubt, outer, wasDoubting
+	return v, doubt, err
+}
+
+// HoldsOrDoubts is EvalOrDoubt for a condition.
+func HoldsOrDoubts(env *Env, condition Expr) (holds bool, doubt any, err error) {
+	v, doubt, err := EvalOrDoubt(env, condition)
+	return err == nil && isTrue(v), doubt, err
+}
+
+// evalForAllRows evaluates a constant that is then kept. A bad value in it is no one row's.
+func evalForAllRows(env *Env, e Expr) (any, error) {
+	defer func(was bool) { env.Doubting = was }(env.Doubting)
+	env.Doubting = false
+	return e.Eval(env)
+}
+
+// newDoubt returns a letter for one of the strictCodes, followed by its message.
+func newDoubt(code int, message string) any { return string(rune('a'+code)) + message }
+
+// ErrorOfDoubt returns the error with which a write fails if it selects a row in doubt.
+func ErrorOfDoubt(doubt any) error {
+	text := doubt.(string)
+	return strictCodes[text[0]-'a'].New("%s", text[1:])
 }
 
 func errOverflow(t sql.Type, e Expr) error {

@@ -42,8 +42,8 @@ type Writer interface {
 	// Generate computes the generated columns. It goes on after a misfit, and returns the first.
 	// If notes is set, it gives one for each DECIMAL that it rounds.
 	Generate(row sql.Row, rowNumber int, notes bool) (misfit, err error)
-	// Regenerate is Generate for a changed row. It has notes only for what is computed from a changed value.
-	Regenerate(old, row sql.Row, rowNumber int) (misfit, err error)
+	// Regenerate is Generate for a changed row. What reads no changed or assigned column is neither judged nor noted.
+	Regenerate(old, row sql.Row, assigned func(ordinal int) bool, rowNumber int) (misfit, err error)
 	// Reserve takes count consecutive AUTO_INCREMENT numbers, all above a given one.
 	Reserve(count int, above uint64) (Numbers, error)
 

@@ -30,6 +30,7 @@ type Alteration struct {
 	Changed map[row.ColumnID]bool
 
 	Rebuild       bool   // every row is to be stored anew in any case
+	Copies        bool   // MySQL would copy the table, and so compute its stored values in the statement's time zone
 	Validate      bool   // the computed values are to be confirmed, if they have not been: see confirm.go
 	NextAutoValue uint64 // 0 to leave the counter alone
 
@@ -211,6 +212,7 @@ func (c *change) compareColumns(ctx *sql.Context) error {
 	c.checks = c.checks || c.Regenerates
 	c.rewrites = c.rewrites || c.converts || keepsAny(c.To) && c.Regenerates
 	c.rewrites = c.rewrites || !c.from.def.Indexes[0].SameKeys(&c.To.Indexes[0])
+	c.followCopy(to)
 	return nil
 }
 
@@ -296,6 +298,7 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 	}
 	if c.rewrites {
 		b.reshaper = newReshaper(c.from, b.to, c.lastAuto())
+		b.reshaper.copiedByMySQL = c.Copies
 		if err := b.reshaper.preserve(c.Changed, c.refreshes); err != nil {
 			return nil, err
 		} else if err := c.refuseCorrections(ctx, b.reshaper); err != nil {

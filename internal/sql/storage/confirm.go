@@ -79,7 +79,14 @@ func validateStatement(t *catalog.Table) string {
 
 // newConfirmer returns the reshaper that would rewrite a table for nothing but its computed values.
 func newConfirmer(l *layout) (*reshaper, error) {
-	s := newReshaper(l, l, 0)
+	stamped := *l.def
+	stamped.Semantics = version.LatestExpressions
+	confirmed, err := newLayout(l.database, &stamped)
+	if err != nil {
+		return nil, err
+	}
+	confirmed.bound.Store(l.bound.Load())
+	s := newReshaper(l, confirmed, 0)
 	return s, s.preserve(nil, true)
 }
 

@@ -184,3 +184,26 @@ func TestAUniqueIndexFindsTheDuplicatesOfWhatThePreviousReleaseComputedOtherwise
 	f.exec("insert into t (id, s) values (2, 'e')")
 	f.expect("select count(*) from t", "2")
 }
+
+// That release trusts the index after a rollback, so it must find each row under the key that it computes.
+func TestAnIndexKeepsThePreviousReleasesTypeOfATimestampUntilItIsConfirmed(t *testing.T) {
+	f, gate := newFixtureAt(t, version.Release030)
+	f.exec("create table t (id int primary key, at timestamp, g varchar(20) as (json_type(json_extract(json_array(at), '$[0]'))), s varchar(20) as (g) stored, key (g))",
+		"insert into t (id, at) values (1, '2027-01-02')")
+	f.expect("select g from t", "DATETIME")
+	gate.Raise(version.Latest)
+	f.expect("alter table t with validation", "error 1235")
+	f.exec("update t set id = 2", "alter table t force")
+	f.expect("select s from t force index (g) where g = 'TIMESTAMP'", "TIMESTAMP")
+	if report := f.verify(); report.Violations != nil {
+		t.Errorf("afterwards: %v", report.Violations)
+	}
+}
+
+func TestARowWithADocumentThatIsNoNumberSurvivesAnUpgrade(t *testing.T) {
+	f, gate := newFixtureAt(t, version.Release030)
+	f.exec("create table t (id int primary key, n int, j json, g int as (j between 0 and 5), key (g), check (g))",
+		"insert ignore into t (id, j) values (1, 'null')", "update t set n = 1")
+	gate.Raise(version.Latest)
+	f.exec("alter table t with validation", "alter table t force", "update t set n = 2", "delete from t where id = 1")
+}

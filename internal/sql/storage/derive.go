@@ -83,10 +83,11 @@ func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC sql.Row, row
 			env := &expr.Env{Ctx: d.asWriter}
 			misfit, err := b.to.generateIn(env, inUTC.Copy(), []int{p.ordinal}, rowNumber)
 			isRebuilt := slices.ContainsFunc(b.from.def.Indexes, func(old catalog.Index) bool { return old.Name == ix.def.Name })
+			misfit = cmp.Or(misfit, expr.StrictError(env))
 			if isRebuilt || !sql.LoadSqlMode(d.asWriter).Strict() { // what a lenient write has kept must not stop a rebuild
 				misfit = nil
 			}
-			if err = cmp.Or(err, misfit, expr.StrictError(env)); err != nil {
+			if err = cmp.Or(err, misfit); err != nil {
 				return err
 			}
 		}

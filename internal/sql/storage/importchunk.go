@@ -69,7 +69,7 @@ func errHasTriggers(table string) error {
 }
 
 func (c *chunkWriter) Insert(r sql.Row) error {
-	if err := c.check(r); err != nil {
+	if err := c.check(nil, r); err != nil {
 		return err
 	}
 	return c.add(r)

@@ -25,7 +25,7 @@ type regeneration struct {
 	row       sql.Row // as the session sees it
 	rowNumber int
 	stale     bool
-	converts  bool   // the statement changes some column's type, so MySQL would copy the table
+	copies    bool   // see Alteration.Copies
 	ofFirst   bool   // release 0.1.0 computed the values
 	local     []bool // by ordinal: the column is virtual, and its value has depended on the time zone or on the date
 }
@@ -55,7 +55,7 @@ func (g *regeneration) generate(ordinal int, intact bool, rounded func(int)) (mi
 // keep gives the row the value that it had, unless that is wrong and any zone will correct it.
 func (g *regeneration) keep(ordinal int, stored any) (kept bool, _ error) {
 	bound, column := g.bound.Load(), g.schema[ordinal]
-	if !g.stale && g.converts && !bound.unrepeatable[ordinal] && !bound.ofToday[ordinal] {
+	if !g.stale && g.copies && !bound.unrepeatable[ordinal] && !bound.ofToday[ordinal] {
 		return false, nil
 	} else if !g.stale {
 		g.row[ordinal] = stored

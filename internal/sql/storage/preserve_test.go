@@ -27,7 +27,7 @@ func TestARewriteKeepsValuesThatDependOnTheWritersZone(t *testing.T) {
 					f.redescribe("t", func(t *catalog.Table) { t.Semantics = 0 })
 				}
 				f.exec("alter table t " + alter)
-				if alter == "modify n bigint unsigned" { // for which MySQL computes them again
+				if alter == "modify n bigint unsigned" || alter == "add x int as (n) stored" { // for which MySQL computes them again
 					f.expect("select concat(g, '/', h) from t where g = '2027-01-01'", "2027-01-01/1")
 				} else {
 					f.expect("select concat(g, '/', h) from t where g = '2027-01-02'", "2027-01-02/2")

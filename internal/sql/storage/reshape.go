@@ -27,7 +27,7 @@ type reshaper struct {
 	excused  []bool         // by the same ordinal: it is virtual, and reads as it did, whether or not its value fits
 	paddings []expr.Padding // by the ordinal in from
 
-	copiedByMySQL bool // some conversion is one that MySQL cannot make in place
+	copiedByMySQL bool // see Alteration.Copies
 
 	stale    bool   // another release computed the generated values
 	numbers  bool   // a column is becoming AUTO_INCREMENT
@@ -46,22 +46,8 @@ func newReshaper(from, to *layout, lastAuto uint64) *reshaper {
 		source := from.def.ColumnWithID(c.ID)
 		s.sources = append(s.sources, source)
 		s.converts = append(s.converts, source >= 0 && c.Generated == "" && NeedsConversion(&from.def.Columns[source], &to.def.Columns[i]))
-		s.copiedByMySQL = s.copiedByMySQL || s.converts[i] && !onlyRelabels(from.schema[source].Type, to.schema[i].Type)
 	}
 	return s
-}
-
-// onlyRelabels reports whether text keeps its bytes and has no less room, as under a new collation.
-func onlyRelabels(from, to sql.Type) bool {
-	was, wasText := from.(sql.TypeWithCollation)
-	now, isText := to.(sql.TypeWithCollation)
-	if !wasText || !isText || from.Type() != to.Type() {
-		return false
-	} else if text, ok := to.(sql.StringType); ok && !types.IsTextBlob(to) && text.MaxCharacterLength() < from.(sql.StringType).MaxCharacterLength() {
-		return false
-	}
-	old, charset := was.Collation().CharacterSet(), now.Collation().CharacterSet()
-	return old == charset || old == sql.CharacterSet_utf8mb3 && charset == sql.CharacterSet_utf8mb4
 }
 
 // preserve marks the stored generated columns that the statement leaves alone, whose values may be kept: see kept.go.
@@ -176,7 +162,7 @@ func (s *reshaper) convert(env *expr.Env, ordinal int, v any, rowNumber int) (an
 // come first, since an expression may read such a column wherever it stands.
 func (s *reshaper) compute(env *expr.Env, r sql.Row, rowNumber int) (err error) {
 	defaults := s.to.bound.Load().defaults
-	g := regeneration{layout: s.to, env: env, row: r, rowNumber: rowNumber, stale: s.stale, converts: s.copiedByMySQL,
+	g := regeneration{layout: s.to, env: env, row: r, rowNumber: rowNumber, stale: s.stale, copies: s.copiedByMySQL,
 		ofFirst: s.from.def.Semantics < version.OwnPlanner, local: make([]bool, len(r))}
 	noteRounding := func(i int) {
 		if s.computesAnew(i) && !s.to.def.Columns[i].ForIndex {

@@ -26,6 +26,7 @@ import (
 // They are bound once for each version of the table, and shared by reads, writes and builds.
 type rules struct {
 	defaults, generated []expr.Expr // by ordinal; nil for a column that has none
+	inputs              [][]int     // by ordinal: the columns that its generated expression reads
 	violations          []expr.Expr // the negation of each check, or nil if it is not enforced
 
 	constrained txn.Parts // the columns of checks, of foreign keys, and of unique keys other than the primary one
@@ -76,6 +77,7 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 		}
 		bound.defaults = append(bound.defaults, l.convertedDefault(neutral, i, declared))
 		bound.generated = append(bound.generated, bindText(c.Generated))
+		bound.inputs = append(bound.inputs, ordinalsReadBy(bound.generated[i]))
 	}
 	for _, check := range l.def.Checks {
 		var condition expr.Expr
@@ -261,13 +263,14 @@ func (l *layout) generateNoting(env *expr.Env, r sql.Row, ordinals []int, rowNum
 	var keptBytes int64
 	forKeys := env.InUTC
 	defer func() {
-		env.ForIndex, env.InUTC = false, forKeys
+		env.ForIndex, env.ForSharedIndex, env.InUTC = false, false, forKeys
 		env.Drop(keptBytes)
 	}()
 	for _, i := range ordinals {
 		// A stale table is read as it was, so that an index which is now refused can be dropped.
 		env.ForIndex = bound.forIndex[i] && !(bound.correctedAt > 0 && l.def.Semantics < version.CorrectedValues)
 		env.InUTC = env.ForIndex && (forKeys || !bound.isUnkeyed(i))
+		env.ForSharedIndex = bound.forIndex[i] && l.def.Semantics < version.LatestExpressions
 		v, err := bound.generated[i].Eval(env)
 		if err != nil {
 			return nil, err
@@ -309,11 +312,14 @@ func (l *layout) evalChecksIn(env *expr.Env, r sql.Row, wanted func(expr.Expr) b
 		if check == nil || wanted != nil && !wanted(check) {
 			continue
 		}
-		violated, err := expr.Holds(env, check)
+		failure := func() error {
+			return sqlerr.CheckFailed.New("Check constraint '%s' is violated.", l.def.Checks[i].Name)
+		}
+		violated, err := expr.HoldsOrBlames(env, check, failure)
 		if err != nil {
 			return err
 		} else if violated {
-			return sqlerr.CheckFailed.New("Check constraint '%s' is violated.", l.def.Checks[i].Name)
+			return failure()
 		} else if bound.mixes[len(bound.generated)+i] {
 			expr.Recheck(env, check)
 		}

@@ -144,39 +144,13 @@ func (w *tableWriter) Fetch(key []byte, virtual bool, unused txn.Parts) (plan.St
 		show(w.zone, w.schema, values)
 	}
 	if virtual && len(w.virtualColumns) > 0 {
-		_, err = w.generateIn(w.env, values, w.virtualColumns, 0)
+		err = w.recompute(values, w.virtualColumns)
 	}
 	return plan.StoredRow{Key: key, Stored: stored, Values: values}, err
 }
 
 func (w *tableWriter) Convert(ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error) {
 	return w.convert(w.env, ordinal, v, from, rowNumber)
-}
-
-func (w *tableWriter) Generate(r sql.Row, rowNumber int, notes bool) (misfit, err error) {
-	return w.generate(r, rowNumber, func(int) bool { return notes })
-}
-
-func (w *tableWriter) Regenerate(old, r sql.Row, rowNumber int) (misfit, err error) {
-	return w.generate(r, rowNumber, func(generated int) bool {
-		bound := w.bound.Load()
-		return slices.ContainsFunc(bound.steps[generated], func(step int) bool {
-			return slices.ContainsFunc(ordinalsReadBy(bound.generated[step]), func(i int) bool { return !w.schema[i].Virtual && !row.Same(w.ctx, old[i], r[i]) })
-		})
-	})
-}
-
-func (w *tableWriter) generate(r sql.Row, rowNumber int, notes func(ordinal int) bool) (misfit, err error) {
-	if len(w.generatedColumns) == 0 {
-		return nil, nil
-	} else if err := w.requireKeysAsSeen(w.ctx, r); err != nil {
-		return nil, err
-	}
-	return w.generateNoting(w.env, r, w.generatedColumns, rowNumber, func(i int) {
-		if !w.def.Columns[i].ForIndex && notes(i) {
-			w.ctx.Session.Warn(expr.RoundingNote(w.schema[i].Name, rowNumber))
-		}
-	})
 }
 
 func (w *tableWriter) Stamp(old, r sql.Row, assigned []plan.Set) {
@@ -192,13 +166,13 @@ func (w *tableWriter) Stamp(old, r sql.Row, assigned []plan.Set) {
 	}
 }
 
-// check precedes the writing of a row.
-func (w *tableWriter) check(r sql.Row) error {
+// check precedes the writing of a row, whose old values are nil if it is new.
+func (w *tableWriter) check(old, r sql.Row) error {
 	if err := w.checkNulls(r, true); err != nil {
 		return err
 	}
 	if len(w.def.Checks) > 0 {
-		if err := w.evalChecksIn(w.env, r, nil); err != nil {
+		if err := w.evalChecks(old, r); err != nil {
 			return err
 		}
 	}
@@ -209,7 +183,7 @@ func (w *tableWriter) Insert(r sql.Row) error {
 	if w.stale {
 		return errStale(w.def)
 	}
-	if err := w.check(r); err != nil {
+	if err := w.check(nil, r); err != nil {
 		return err
 	}
 	if len(w.parents) == 0 {
@@ -231,7 +205,7 @@ func (w *tableWriter) Update(old plan.StoredRow, r sql.Row) error {
 }
 
 func (w *tableWriter) update(old plan.StoredRow, r sql.Row, cause *cascade) error {
-	if err := w.check(r); err != nil {
+	if err := w.check(old.Values, r); err != nil {
 		return err
 	}
 	if w.stale {

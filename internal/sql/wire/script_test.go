@@ -1,15 +1,18 @@
 package wire_test
 
 import (
+	"database/sql"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
@@ -31,6 +34,40 @@ func init() {
 // A session called user@db logs in as that user, with the password p.
 func TestScripts(t *testing.T) {
 	forEachScenario(t, func(string) bool { return true }, runScript)
+}
+
+// TestMySQLMeetsTheExpectationsThatAreSaidToBeIts plays as-in-mysql.txt to MySQL.
+func TestMySQLMeetsTheExpectationsThatAreSaidToBeIts(t *testing.T) {
+	control := sqltest.StartMySQL(t, "--default-time-zone=+00:00")
+	if control == nil {
+		t.Skip("VARVE_TEST_MYSQL is not set")
+	}
+	dial := func(t *testing.T) *client {
+		pool, err := sql.Open("mysql", "root@"+control.Address+"/?collation=utf8mb4_0900_ai_ci")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { pool.Close() })
+		conn, err := pool.Conn(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return &client{t: t, Conn: conn}
+	}
+	var databases atomic.Int32
+	namesNoZone := func(script string) bool { return !strings.Contains(script, "America/") } // this server has no tables of zones
+	forEachScenarioIn(t, "testdata/as-in-mysql.txt", namesNoZone, func(t *testing.T, script string) {
+		database := "d" + strconv.Itoa(int(databases.Add(1)))
+		c := dial(t).must("create database "+database, "use "+database).must(scriptSetup...)
+		for _, line := range scriptLine.FindAllStringSubmatch(script, -1) {
+			if query, want, exact := strings.Cut(line[2], " => "); !exact {
+				c.must(query)
+			} else if got := c.run(query); got != want {
+				t.Errorf("%s\ngot %s (%v)", line[0], got, c.lastErr)
+			}
+		}
+	})
 }
 
 // TestScriptsWithEveryStatementRunAgain has each statement start over as after a move, and then be replayed with its
@@ -62,7 +99,11 @@ func hasOneWriterAtATime(script string) bool {
 }
 
 func forEachScenario(t *testing.T, wanted func(script string) bool, run func(t *testing.T, script string)) {
-	files, _ := filepath.Glob("testdata/*.txt")
+	forEachScenarioIn(t, "testdata/*.txt", wanted, run)
+}
+
+func forEachScenarioIn(t *testing.T, pattern string, wanted func(script string) bool, run func(t *testing.T, script string)) {
+	files, _ := filepath.Glob(pattern)
 	for _, file := range files {
 		text, err := os.ReadFile(file)
 		if err != nil {
@@ -89,8 +130,10 @@ type actor struct {
 
 func runScript(t *testing.T, script string) { runScriptOn(t, newRig(t, wire.Config{}), script) }
 
+var scriptSetup = []string{"create table t (id int primary key, v int)", "insert into t values (1, 10), (2, 20)"}
+
 func runScriptOn(t *testing.T, r *rig, script string) {
-	root := r.dial("root@/d").must("create table t (id int primary key, v int)", "insert into t values (1, 10), (2, 20)")
+	root := r.dial("root@/d").must(scriptSetup...)
 	actors := map[string]*actor{}
 	for line := range strings.Lines(script) {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {

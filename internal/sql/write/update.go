@@ -126,17 +126,12 @@ func (e *edit) applyUpdate(p *pending) error {
 	return e.update(p.old, p.row)
 }
 
-// regenerate completes a changed row. One that already held the NULL of a bad logarithm may keep it, or it could not be changed at all.
+// regenerate completes a row that has been assigned to. To MySQL an upsert assigns to every generated column.
 func (e *edit) regenerate(old, values sql.Row) error {
-	if err := e.run.judgeWarnings(); err != nil {
+	if err := e.run.judgeWarnings(); err != nil || !e.generates {
 		return err
 	}
-	misfit, err := e.rows.Regenerate(old, values, e.run.applying)
-	if err == nil && expr.TakeBadLogarithm(e.run.env) && !e.run.lenient() {
-		if _, err = e.rows.Generate(slices.Clone(old), e.run.applying, false); err == nil && !expr.TakeBadLogarithm(e.run.env) {
-			return e.generate(values, false) // which meets it again
-		}
-	}
+	misfit, err := e.rows.Regenerate(old, values, func(i int) bool { return e.Proposed != 0 || e.assigns(i) }, e.run.applying)
 	return cmp.Or(err, e.run.judgeWarnings(), e.run.tolerate(misfit))
 }
 
@@ -169,15 +164,14 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	differs, err := e.differ(old.Values, values)
 	if err != nil {
 		return err
-	} else if !differs {
-		copy(values, old.Values)
-		return e.finish(plan.Update, old.Values, values)
-	}
-	if !triggered {
+	} else if differs && !triggered {
 		e.rows.Stamp(old.Values, values, e.Set)
 	}
 	if err := e.regenerate(old.Values, values); err != nil {
 		return err
+	} else if !differs {
+		copy(values, old.Values)
+		return e.finish(plan.Update, old.Values, values)
 	}
 	if err := e.rows.Update(old, values); err != nil {
 		return r.skip(err)
@@ -259,8 +253,11 @@ func (r *run) deleteUpToLimit() error {
 }
 
 func (e *edit) applyDelete(p *pending) error {
-	if p.queued {
+	if e.run.ended {
+		return nil
+	} else if p.queued {
 		if exists, err := e.refresh(&p.old, nil); !exists {
+			e.run.ended = e.run.EndsAtTakenRow
 			return err
 		}
 	}

@@ -41,12 +41,11 @@ type Program struct {
 	input   Input
 	targets []target
 
-	forgives      []expr.Expr // see expr.Selects
-	readsFirst    bool        // every row is prepared before any is applied
-	readsAhead    bool        // preparing a row early changes nothing
-	callsRoutines bool        // a stored function may read its rows, or change them through a cascade
-	repeatsRows   bool        // a join may find one row many times
-	wholeTable    bool        // it is a DELETE of every row, and nothing needs to see them
+	readsFirst    bool // every row is prepared before any is applied
+	readsAhead    bool // preparing a row early changes nothing
+	callsRoutines bool // a stored function may read its rows, or change them through a cascade
+	repeatsRows   bool // a join may find one row many times
+	wholeTable    bool // it is a DELETE of every row, and nothing needs to see them
 
 	insertion
 }
@@ -54,7 +53,8 @@ type Program struct {
 type target struct {
 	*plan.Target
 	columns      []plan.TableColumn
-	auto         int // the ordinal of the AUTO_INCREMENT column, or -1
+	auto         int  // the ordinal of the AUTO_INCREMENT column, or -1
+	generates    bool // the table has a generated column
 	readsVirtual bool
 	exposure
 }
@@ -72,9 +72,6 @@ func Compile(n *plan.Write, input Input) *Program {
 		p.targets = append(p.targets, made)
 	}
 	scans, scansTarget := p.countScans()
-	if conditions, joins := onlyDropRows(n.Input); joins {
-		p.forgives = conditions
-	}
 	first := p.targets[0]
 	switch n.Kind {
 	case plan.Insert, plan.Replace:
@@ -82,7 +79,7 @@ func Compile(n *plan.Write, input Input) *Program {
 		cascades := first.Table.Referenced() && (n.Kind == plan.Replace || first.Proposed != 0)
 		p.readsFirst = scansTarget || scans > 0 && (first.Triggers != nil || cascades)
 	default:
-		p.readsFirst, p.repeatsRows = scans > 1, scans > 1
+		p.readsFirst, p.repeatsRows = scans > 1 || n.EndsAtTakenRow, scans > 1
 		scan, bare := n.Input.(*plan.Scan)
 		p.wholeTable = n.Kind == plan.Delete && bare && readsAll(scan) && first.Triggers == nil && !first.Table.Referenced() && n.Returning == nil
 	}
@@ -95,6 +92,7 @@ func newTarget(t *plan.Target, read plan.ColumnSet) target {
 	made := target{Target: t, columns: columns, readsVirtual: t.Triggers != nil}
 	made.auto = slices.IndexFunc(columns, func(c plan.TableColumn) bool { return c.AutoIncrement })
 	for i, c := range columns {
+		made.generates = made.generates || c.Generated != ""
 		if c.Generated != "" && t.Row != 0 && read.Has(t.Row+expr.ColumnID(i)) {
 			made.readsVirtual = true
 		}
@@ -116,34 +114,6 @@ func (p *Program) countScans() (scans int, scansTarget bool) {
 		}
 	})
 	return scans, scansTarget
-}
-
-// onlyDropRows returns the conditions whose rejection of a row can have no effect but that fewer rows are written, and whether a join
-// drops rows too. On the inner side of an outer join, in a NOT EXISTS or under a count, the rejection itself would decide what is written.
-func onlyDropRows(n plan.Node) (conditions []expr.Expr, joins bool) {
-	switch n := n.(type) {
-	case *plan.Scan, *plan.Filter, *plan.Project, *plan.Sort, *plan.Distinct, *plan.Prefetch, *plan.Materialize:
-	case *plan.Join:
-		if n.Kind == plan.LeftJoin || n.Kind == plan.AntiJoin {
-			return onlyDropRows(n.Left)
-		} else if joins = n.Kind == plan.InnerJoin || n.Kind == plan.SemiJoin; !joins {
-			return nil, false
-		}
-	default:
-		return nil, false
-	}
-	for _, e := range n.Exprs() {
-		plain := true
-		plan.EachSubquery(*e, func(*plan.Subquery) { plain = false })
-		if plain {
-			conditions = append(conditions, *e)
-		}
-	}
-	for _, input := range n.Inputs() {
-		below, joinsBelow := onlyDropRows(*input)
-		conditions, joins = append(conditions, below...), joins || joinsBelow
-	}
-	return conditions, joins
 }
 
 func sameTable(a, b plan.Table) bool {
@@ -195,6 +165,7 @@ type run struct {
 	memory Memory
 	yield  func() error
 	left   int64  // how many more rows the Limit allows, if there is one
+	ended  bool   // see plan.Write.EndsAtTakenRow
 	edits  []edit // one for each target
 	single [1]edit
 
@@ -217,7 +188,7 @@ func (p *Program) Run(env *expr.Env, memory Memory, limit int64, yield func() er
 	r := runs.Get().(*run)
 	defer r.recycle()
 	*r = run{Program: p, env: env, ctx: env.Ctx, memory: memory, left: limit, yield: yield}
-	r.edits, env.Forgives = r.single[:0], p.forgives
+	r.edits = r.single[:0]
 	for i := range p.targets {
 		t := &p.targets[i]
 		if err := cmp.Or(refuseReentry(r.ctx, t.Table), r.checkSpelling(t)); err != nil {

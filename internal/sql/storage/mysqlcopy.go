@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+)
+
+// This file finds the alterations that MySQL cannot make in place: see Alteration.Copies.
+
+// followCopy has the table rewritten if MySQL's copy of it could change a stored value.
+func (c *change) followCopy(to *layout) {
+	c.Copies = c.Copies || c.needsCopyInMySQL(to)
+	c.rewrites = c.rewrites || c.Copies && to.storesByZone()
+}
+
+func (c *change) needsCopyInMySQL(to *layout) bool {
+	if c.NewChecks || len(c.NewForeignKeys) > 0 || to.keyless() && !c.from.keyless() {
+		return true
+	}
+	for i := range c.To.Columns {
+		now := &c.To.Columns[i]
+		switch source := c.from.def.ColumnWithID(now.ID); {
+		case now.Virtual:
+		case source < 0:
+			if now.Generated != "" || to.bound.Load().parenthesised[i] != nil {
+				return true
+			}
+		case !retypesInPlace(c.from.schema[source].Type, to.schema[i].Type) || c.from.def.Columns[source].Bounds() != now.Bounds():
+			return true
+		}
+	}
+	return false
+}
+
+// retypesInPlace reports whether InnoDB stores every value of a type alike in another, as under a new collation.
+func retypesInPlace(from, to sql.Type) bool {
+	was, wasText := from.(sql.TypeWithCollation)
+	now, isText := to.(sql.TypeWithCollation)
+	if from.Type() != to.Type() {
+		return false
+	} else if !wasText || !isText {
+		return types.IsInteger(to) || from.String() == to.String()
+	}
+	old, charset := was.Collation().CharacterSet(), now.Collation().CharacterSet()
+	if old != charset && (old != sql.CharacterSet_utf8mb3 || charset != sql.CharacterSet_utf8mb4) {
+		return false
+	}
+	type withMembers interface{ Values() []string }
+	switch now := to.(type) {
+	case withMembers:
+		had, has := from.(withMembers).Values(), now.Values()
+		return len(had) <= len(has) && slices.Equal(had, has[:len(had)])
+	case sql.StringType:
+		return growsInPlace(from.(sql.StringType), now)
+	}
+	return true
+}
+
+func growsInPlace(from, to sql.StringType) bool {
+	const mostInOneByte = 255 // of a value's length
+	if types.IsTextBlob(to) {
+		return strings.Fields(from.String())[0] == strings.Fields(to.String())[0]
+	} else if to.Type() == sqltypes.Char || to.Type() == sqltypes.Binary {
+		return from.MaxCharacterLength() == to.MaxCharacterLength()
+	}
+	return from.MaxCharacterLength() <= to.MaxCharacterLength() && from.MaxByteLength() > mostInOneByte == (to.MaxByteLength() > mostInOneByte)
+}
+
+// storesByZone reports whether a stored generated value may depend on its writer's time zone, and on nothing that cannot be repeated.
+func (l *layout) storesByZone() bool {
+	bound := l.bound.Load()
+	return slices.ContainsFunc(l.generatedColumns, func(i int) bool {
+		return !l.schema[i].Virtual && bound.local[i] && !bound.unrepeatable[i] && !bound.ofToday[i]
+	})
+}
