@@ -1,5 +1,7 @@
 # Wrong clocks
 
+[The last section](#exact-or-refused) has today's rule for doubts. It replaced the holds on commits, and the special cases, that the sections from NTP's onwards describe.
+
 **The problem.** Commits were stamped by the owner's clock, and commit times never go back. An owner whose clock ran 50 s
 ahead for 10 s therefore spoiled the times of every commit for the next 50 s. A restore to 35 s after the fault lacked
 22,208 acknowledged commits, and said nothing. With the clock 40 s back, a restore had 2,512 later ones. Over a minute
@@ -162,7 +164,7 @@ had been sent before the leap was seen. Such a reply may be from before a freeze
 ## Hindsight
 
 Two wrong answers came from throwing late evidence away. A node that had followed wrong dates saw them return to its own clock, and went on as if nothing had happened.
-And NTP's step after a freeze of under 2 s was ignored. Neither fault [can be told at the time](what-a-node-cannot-know.md#cases-that-a-review-sent-back). `hindsight.go` records a doubt afterwards.
+And NTP's step after a freeze of under 2 s was ignored. Neither fault can be told at the time. `hindsight.go` records a doubt afterwards.
 
 | evidence | the doubt |
 |---|---|
@@ -199,10 +201,53 @@ No real daemon was run. One that slews without widening the bound gives no evide
 A leap counts only if the date is over 100 ms ahead of the machine, and of every date that has counted before. A `Date` that is renewed once a second is never ahead, and nor is a slow reply's, so neither refuses anything.
 Servers that differ by under a second count a few times at most. No real store's dates were tried.
 
-What is left is [two known issues](../docs/known-issues.md#restores-and-as-of). These would close them, and none was built.
+Two known issues were left. These would have closed them, and none was built then.
 
 | way | why not |
 |---|---|
 | Doubt every reply that fits a freeze of over 2 s | That is any reply dated a second or more after its request. A slow store would refuse all restores, and a takeover during a slow spell would leave it in doubt for good. |
 | Have every restore wait for two samples | `AS OF` a minute ago would wait for two minutes with a sample every 64 s, and for up to 68 with timesyncd. |
 | Store the small leap's doubt, for a successor | Each leap would hold up the commits of every database for a manifest, and a move would make the refusal last for good. |
+
+## Exact or refused
+
+Each rule above decided one fault, and [seven cases fell between them](bugs/a-restore-was-wrong-though-the-clocks-had-differed.md). Two questions had been mixed: which time to tell, and whether it is sure.
+The first keeps its old answer, less the holds. The second now has one rule, in `clock/doubt.go`:
+
+> When a witness contradicts the clock, its time is in doubt, from the last moment at which so large an error was ruled out.
+
+| question | answer |
+|---|---|
+| Who is a witness? | Each reply's date, the machine's time of day, and the clock itself when it changes its time. A machine that is set against both its monotonic clock and the dates is outvoted, unless NTP set it. |
+| What is refused? | A moment that is within the witnesses' spread of a commit in doubt. So a quiet database beside a skewed clock can still be restored to most times. |
+| What withdraws a doubt? | Dates that come back faster than a time daemon can slew, or two NTP samples with no step or lapse. The clock must have kept to its time. |
+| What of slow replies? | A request that is dated over a second after it was sent contradicts nothing, and so holds up no commit. But the manifest that archives such commits has a doubt, until a prompt reply. |
+| What if the owner dies first? | Its segments are still there, and the successor doubts those whose `Last-Modified` is over a second after their dates. It comes with the GET, so a stale listing cannot hide it. |
+| What if the database has moved? | The former owner leaves a note in the store. A message between nodes would not reach a closed database, a branch, or a lone node's successor. |
+
+One wait is left. After an idle spell, dates that are over 2 s away hold commits for 20 s at most, because commit times that have followed them cannot come back.
+
+### What it costs
+
+- With right clocks, a commit sends and waits for nothing more.
+- A restore or a new `AS OF` lists the notes: one request, and one for each ancestor. A backup does so every ten minutes.
+- If no replies since its moment have bounded the error to 250 ms, it first asks for the time until they do, for a second at most. That is usual on a quiet node, and for the last second on a busy one.
+- Without NTP, a clock that stays over 100 ms from the store's, or a `Date` that lags, leaves a busy database restorable only to its commits' own times. The error gives the two nearest.
+- Before `varve upgrade` there are no notes, and a stored doubt has no bound.
+
+### What is left
+
+| limit | what would lift it |
+|---|---|
+| A quiet node hears too few dates to see an error of under a second, and then ends or hands over. | Asking until the dates tick before each acknowledgement, which would add up to a second to a quiet node's commits. |
+| A process that ends while the store is slow leaves a needless doubt. | Nothing but a wrong answer after a freeze, which leaves the same objects. |
+| A leap of over a minute stops commits, and after a shorter freeze they are dated early. | A third clock. With two, the node can only choose between these. |
+| A `file://` store raises no doubt when the clock is set. | Doubting both sides of the step. Without NTP nothing would ever end that doubt. |
+
+A node answers for its last 4,096 epochs. A rename that is made while the clock is in doubt is dated by that clock. No real time daemon, and no real store's dates, were tried.
+
+### Wrong guesses
+
+- The first bound took in all that a witness allowed. The long simulation then refused three days around each commit, because a clock that was already following the dates had jumped by ten retention periods.
+- A restore to the near future closed the log with a commit at that very microsecond, and so passed as a commit's own time.
+- The bound was the greater of the errors on the two sides. A freeze of 60 s takes dates from 30 s behind to 30 s ahead, so it is their sum.

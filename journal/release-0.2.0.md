@@ -546,9 +546,9 @@ Upgrades, corruption and lost objects:
 - A drop or a rename that was held up, as by a paused node, was dated from before the delay. The database could then expire at once, and its name could lead a restore to the wrong database. After two minutes such a change now fails with 50001.
 - A named database that also had a stray tombstone could be deleted, if its placement changed just as the collector came to it.
 - A restore of a dropped database to a time that had not yet come could be empty, if the retention ended while the restore was held up.
-- If the store's dates had flapped for days, the thousands of [doubts](../docs/history.md#frozen-machines) that this left in a manifest slowed every commit until they expired.
+- If the store's dates had flapped for days, the thousands of [doubts](../docs/history.md#times-in-doubt) that this left in a manifest slowed every commit until they expired.
 - A virtual machine that was frozen dated its commits early for a second or two. Commits now wait from the store's first reply on, or from when the clock is set forward, and go on waiting if it is frozen again.
-  A restore or an `AS OF` to a moment in the freeze held the commits before that reply. It now [gets error 1210](../docs/history.md#frozen-machines), with the nearest times that are exact, and such a commit is acknowledged only once that is on record *(after `varve upgrade`)*.
+  A restore or an `AS OF` to a moment in the freeze held the commits before that reply. It now [gets error 1210](../docs/history.md#times-in-doubt), with the nearest times that are exact, and such a commit is acknowledged only once that is on record *(after `varve upgrade`)*.
   From that reply, or once its time of day is set forward, it also answers no read until it has renewed its lease.
 - While a segment of a dead owner was corrupt, each attempt to open its database sent more requests than the last.
 - A corrupt page of a neighbouring index failed an index build, a rewrite or an import that had already written some of its pages.

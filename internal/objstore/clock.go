@@ -3,8 +3,10 @@ package objstore
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 )
 
@@ -18,8 +20,8 @@ const (
 	syncGrace = 30 * time.Second
 	// trialPause is the time between requests while the clock is on trial.
 	trialPause = 300 * time.Millisecond
-	// resolveLimit bounds ResolveClock, behind which a doubt may be waiting to be recorded.
-	resolveLimit = 5 * time.Second
+	// soundPause is the time between the requests of SoundClock.
+	soundPause = 50 * time.Millisecond
 )
 
 // Clock returns this node's clock, which every dated reply of the store helps to check.
@@ -49,67 +51,59 @@ func (c *Client) SyncClock(ctx context.Context, d time.Duration) error {
 	return nil
 }
 
-// SettleClock asks the store for the time until the clock is no longer in doubt, or a reply has confirmed that it is disputed.
+// SettleClock asks the store for the time for as long as the clock is on trial.
 func (c *Client) SettleClock(ctx context.Context) error {
-	for asked := false; c.ClockUnsettled(); asked = true {
-		if err := c.askDuringTrial(ctx, asked || c.clock.OnTrial()); err != nil {
-			return err
-		}
-		if c.clock.Status().State == clock.Disputed && !c.clock.Contested() {
-			break
-		}
+	if !c.clock.OnTrial() {
+		return nil
 	}
-	return nil
-}
-
-// RecheckClock asks the store for the time, and goes on while its dates contradict the
-// clock, for long enough that the clock will accept them if they agree with each other.
-func (c *Client) RecheckClock(ctx context.Context) error {
-	for try := 0; ; try++ {
-		if err := c.askTime(ctx); err != nil || !c.clock.Contested() || try == 2*syncTries {
-			return err
-		}
-		if err := clock.Sleep(ctx, trialPause); err != nil {
-			return err
-		}
-	}
-}
-
-// ResolveClock is RecheckClock, if the dates that the clock goes by have been contradicted, and nobody else is asking.
-func (c *Client) ResolveClock(ctx context.Context) {
-	if c.clock.Status().State != clock.Corrected || !c.clock.Contested() {
-		return
-	}
-	select {
-	case c.syncTurn <- struct{}{}:
-		defer func() { <-c.syncTurn }()
-		ctx, cancel := context.WithTimeout(ctx, resolveLimit)
-		defer cancel()
-		_ = c.RecheckClock(ctx) // later replies make up for a failure
-	default:
-	}
-}
-
-// ClockUnsettled reports whether SettleClock would ask the store.
-func (c *Client) ClockUnsettled() bool { return c.clock.MayHaveThawed() || c.clock.OnTrial() }
-
-// askDuringTrial need not pause after a single wrong date, which the next reply is likely to outvote.
-func (c *Client) askDuringTrial(ctx context.Context, pause bool) error {
 	select {
 	case c.syncTurn <- struct{}{}:
 		defer func() { <-c.syncTurn }()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if !c.ClockUnsettled() {
-		return nil
+	return c.askTimeWhile(ctx, trialPause, c.clock.OnTrial)
+}
+
+// SoundClock has the store's dates show any error that the clock had at a time which has passed. One date
+// is good only to a second, so unless other replies have done that, it asks until the dates have ticked.
+func (c *Client) SoundClock(ctx context.Context, at time.Time) error {
+	began := c.clock.Now()
+	previous := began
+	return c.askTimeWhile(ctx, soundPause, func() bool {
+		lastSent, sure := previous, c.clock.BorneOut()
+		previous = c.clock.Now()
+		return !sure.IsZero() && sure.Before(at) && lastSent.Sub(began) < time.Second
+	})
+}
+
+// ReviewClock asks the store for the time, if that may settle a doubt and has not been tried lately.
+func (c *Client) ReviewClock(ctx context.Context) {
+	if c.clock.TakeTurnToAsk() {
+		_ = c.RecheckClock(ctx) // later replies make up for a failure
 	}
-	if pause {
-		if err := clock.Sleep(ctx, trialPause); err != nil {
+}
+
+// RecheckClock asks the store for the time, and goes on while its dates contradict the
+// clock, for long enough that the clock will accept them if they agree with each other.
+func (c *Client) RecheckClock(ctx context.Context) error {
+	tries := 0
+	return c.askTimeWhile(ctx, trialPause, func() bool {
+		tries++
+		return tries == 1 || tries <= 2*syncTries && c.clock.Contested()
+	})
+}
+
+func (c *Client) askTimeWhile(ctx context.Context, pause time.Duration, wanted func() bool) error {
+	for wait := time.Duration(0); wanted(); wait = pause {
+		if err := clock.Sleep(ctx, wait); err != nil {
+			return err
+		}
+		if err := c.askTime(ctx); err != nil {
 			return err
 		}
 	}
-	return c.askTime(ctx)
+	return nil
 }
 
 func (c *Client) askTime(ctx context.Context) error {
@@ -138,5 +132,20 @@ func ReportDate(ctx context.Context, date time.Time) {
 	if s, ok := ctx.Value(sentKey{}).(sent); ok {
 		s.by.clock.Observe(date, s.at)
 		s.by.overhearDate(ctx, date, s.at)
+	}
+}
+
+type modifiedKey struct{}
+
+// AwaitingModified returns a context for reading one object, and a function that afterwards tells when the store received it, or zero.
+func AwaitingModified(ctx context.Context) (context.Context, func() base.Timestamp) {
+	at := new(atomic.Int64)
+	return context.WithValue(ctx, modifiedKey{}, at), func() base.Timestamp { return base.Timestamp(at.Load()) }
+}
+
+// ReportModified is for a Bucket to call, like ReportDate, when a reply tells when its object was written.
+func ReportModified(ctx context.Context, modified time.Time) {
+	if at, ok := ctx.Value(modifiedKey{}).(*atomic.Int64); ok {
+		at.Store(int64(base.TimestampOf(modified)))
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 const (
 	clockWatchEvery = 250 * time.Millisecond
+	notesEvery      = time.Second
 	// clockQuiet is how long a clock must have agreed with the store again before the log
 	// says so. One at the edge of the tolerance goes back and forth.
 	clockQuiet = 5 * time.Second
@@ -51,10 +52,22 @@ func (p *Process) startClockWatch() {
 		<-done
 	})
 	go p.syncClockOnDemand(ctx)
+	go p.leaveNotes(ctx)
 	go func() {
 		defer close(done)
 		p.watchClock(ctx)
 	}()
+}
+
+// leaveNotes passes on what the clock learns about the commits of databases that have left the node.
+func (p *Process) leaveNotes(ctx context.Context) {
+	for pause := notesEvery; clock.Sleep(ctx, pause) == nil; {
+		pause = notesEvery
+		if err := p.env.LeaveNotes(ctx); err != nil && ctx.Err() == nil {
+			p.cfg.Logger.Warn("a note could not be stored, and will be tried again", "err", err)
+			pause = time.Minute
+		}
+	}
 }
 
 func (p *Process) syncClockOnDemand(ctx context.Context) {

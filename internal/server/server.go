@@ -112,6 +112,7 @@ type Process struct {
 	cfg              Config
 	store            *objstore.Client
 	cache            *cache.Cache
+	env              *db.Env
 	tenants          *quota.Shares
 	node             *hosting.Node
 	cluster          *cluster.Cluster    // nil if it serves alone
@@ -278,6 +279,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		defer cancel()
 		env.Close(closing)
 	})
+	p.env = env
 	if err := p.awaitStore(ctx, env); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ so a restore or an `AS OF` to the middle of the freeze held it.
 **Why the time is not corrected.** A frozen node and a node whose store has jumped ahead get the same replies. The first should date the commit by the store, and the second by its own clock.
 Only a time that both clocks have passed before the acknowledgement is right for both. The commit would have to wait for as long as the freeze lasted, and so would every read of it.
 
-**What remains.** The commit is durable before the node can know. [Its acknowledgement waits for the doubt](a-crash-after-a-thaw-lost-the-doubt.md), but if the node dies or is replaced between the segment and the manifest,
+**What remained,** until [the first way below was kept after all](a-restore-was-wrong-though-the-clocks-had-differed.md). The commit is durable before the node can know. [Its acknowledgement waits for the doubt](a-crash-after-a-thaw-lost-the-doubt.md), but if the node dies or is replaced between the segment and the manifest,
 about a second, its successor recovers the commit with the early time and no doubt. The objects then hold the same bytes as if a node with a right clock had made and acknowledged the commit before the freeze, and died.
 There a restore to the commit's time must hold it. Only the time at which the store says that it received the segment tells the two apart.
 

@@ -7,7 +7,7 @@ With the owner's clock set 0.9 s ahead or behind, a restore missed by that much.
 
 The tests are `engine/db` TestASmallStepOfTheClockShiftsNoCommit, and `base/clock` TestHowFarOutABusyNodeIsIfItsClockWasNeverRight.
 
-**Why some error must remain.** A clock that starts wrong, or drifts, can be judged only by the dates. A date is written at an unknown moment of a round trip, so no number of them gives the time more closely than that.
+**Why some error must remain** in commit times, though [restores are now refused](a-restore-was-wrong-though-the-clocks-had-differed.md). A clock that starts wrong, or drifts, can be judged only by the dates. A date is written at an unknown moment of a round trip, so no number of them gives the time more closely than that.
 Some servers also renew the header only once a second. A right clock before such a server sees the same replies as a clock that is up to a second ahead before a prompt one, and a right clock must be used as it is.
 One reply, which is all that an idle node has, is good only to a second.
 

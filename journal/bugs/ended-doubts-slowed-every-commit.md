@@ -1,6 +1,6 @@
 # Ended doubts slowed every commit
 
-A store whose `Date` headers flap can leave a [doubt](../../docs/history.md#frozen-machines) for each flap in a database's manifest. With dates that were ahead for 30 s in each minute,
+A store whose `Date` headers flap can leave a [doubt](../../docs/history.md#times-in-doubt) for each flap in a database's manifest. With dates that were ahead for 30 s in each minute,
 and a change of owner whenever the node stood down, that was one a minute. They stay for the retention period, long after the store is repaired.
 With a fortnight's worth, 20,000, each commit took 430 ms of processor time.
 

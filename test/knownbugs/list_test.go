@@ -64,14 +64,9 @@ func TestEveryReproductionSaysHowItsBugShows(t *testing.T) {
 
 // unfixable are the reproductions that journal/what-a-node-cannot-know.md argues have no fix, and how many cases it covers in each.
 var unfixable = map[string]int{
-	"testdata/go/engine/db/deleted_last_segment_goes_unnoticed_test.go":   1,
-	"testdata/go/engine/db/wrong_dates_shift_commit_times_test.go":        1,
-	"testdata/go/engine/db/slightly_wrong_clock_shifts_a_restore_test.go": 1,
-	"testdata/go/engine/db/idle_node_follows_wrong_dates_test.go":         1,
-	"testdata/go/engine/db/unnoticed_freeze_spoils_a_restore_test.go":     1,
-	"testdata/go/cluster/copy_at_the_same_address_keeps_commits_test.go":  1,
-	"testdata/go/engine/db/frozen_machine_test.go":                        4,
-	"testdata/go/tenant/system/frozen_machine_trusts_its_cache_test.go":   1,
+	"testdata/go/engine/db/deleted_last_segment_goes_unnoticed_test.go":  1,
+	"testdata/go/engine/db/unseen_error_shifts_a_restore_test.go":        1,
+	"testdata/go/cluster/copy_at_the_same_address_keeps_commits_test.go": 1,
 }
 
 // The test of the documents' links checks the converse.

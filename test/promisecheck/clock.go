@@ -1,6 +1,8 @@
 package main
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -32,4 +34,24 @@ func needsSteadyClock(rule string, e *Entry) bool {
 // afterJump says whether the machine's clock may have jumped by a time.
 func (v *verdict) afterJump(t int64) bool {
 	return len(v.jumps) > 0 && t > v.jumps[0].Start
+}
+
+// fairlyRefusesThePast says whether a step's error is a refusal to read the past that needs no further judging.
+func (v *verdict) fairlyRefusesThePast(e *Entry, s Step) bool {
+	if s.Code == 1210 && v.fairlyDoubted(s.Reply) {
+		v.counts["moments in doubt after a fault"]++
+		return true
+	}
+	return e.Kind == "revisit" && (s.Code == 1210 || s.Code == 1041) // revisit itself judges the refusals of restores
+}
+
+var doubted = regexp.MustCompile(`commit times around (\S+) are in doubt.*? or exactly (\S+) for`)
+
+// fairlyDoubted says whether a reply refuses a moment at which a fault may have held a segment up, and then ended
+// its owner. Segments wait 10 s to be archived. A commit's own time is never in doubt.
+func (v *verdict) fairlyDoubted(reply string) bool {
+	times := doubted.FindStringSubmatch(reply)
+	return times != nil && times[1] != times[2] && slices.ContainsFunc(v.faults, func(f *Entry) bool {
+		return stamp(f.Start-12e6) <= times[1] && times[1] <= stamp(f.End+5e6)
+	})
 }

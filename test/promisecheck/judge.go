@@ -147,7 +147,7 @@ func (v *verdict) errors(e *Entry) {
 		case c == -1, c == 1205, c == 1317, c >= 50001 && c <= 50004:
 		case (c == 1049 || c == 3989) && strings.HasPrefix(e.DB, "shifty"):
 		case c == 1041 && (e.Type == "past" || e.Kind == "image" || e.Kind == "photo" || e.Kind == "timed"):
-		case e.Kind == "revisit" && (c == 1210 || c == 1041): // revisit itself judges the refusals of restores
+		case v.fairlyRefusesThePast(e, s):
 		case c == 1062 && strings.HasPrefix(s.SQL, "INSERT INTO ctr"):
 		case e.Kind == "constrained" && (c == 1062 || c == 1452):
 		case c == 1041 && e.Kind == "audit of the past":

@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,14 +23,8 @@ const (
 	rivalReplies = 3
 	rivalSpan    = time.Second
 	// After an idle spell, drift can explain a large move as well as a wrong server can. Nothing
-	// that lasts is dated until the store has kept to its new time for trialSpan. A store that has
-	// jumped ahead has as long to come back before the time is disputed.
+	// that lasts is dated until the store has kept to its new time for trialSpan.
 	trialSpan = 20 * time.Second
-
-	// Replies that are set aside hold up commits until they are accepted or outvoted, or else until they have told
-	// thawDates different times over at least thawSpan. It is then the store that is wrong: a freeze explains only one.
-	thawDates = 2 * rivalReplies
-	thawSpan  = 3 * rivalSpan
 
 	// minStep is the least step of the machine's time of day that is doubted. The dates
 	// cannot tell whether a smaller one made it better or worse.
@@ -51,12 +44,11 @@ const (
 	Corrected
 	// Disputed means that the two are over MaxUnexplained apart, and nothing shows that the
 	// machine's is the wrong one: they have never been closer, or it was the store's that
-	// jumped. It also means that the store's jumped ahead by less, and has stayed there for a
-	// whole trial. The machine's is used, but nothing that lasts may be dated by it.
+	// jumped. The machine's is used, but nothing that lasts may be dated by it.
 	Disputed
 	// Upheld means that the store's time has jumped, by no more than MaxUnexplained, away from a
 	// machine's time that has kept step with the monotonic clock, or differs from one that NTP keeps.
-	// The machine's is used, but it is on trial if it may be over MaxError behind.
+	// The machine's is used.
 	Upheld
 )
 
@@ -72,48 +64,29 @@ type Status struct {
 // Marzullo's algorithm, and carries it forward on the monotonic clock. While the machine's
 // time of day fits that interval it is used, to the microsecond. When the two part, the
 // monotonic clock shows which of them jumped, and that one is disregarded. If neither did, the
-// interval's midpoint is used, unless NTP keeps the machine's time: see ntp.go. Checked does no I/O, and is safe for concurrent use.
+// interval's midpoint is used, unless NTP keeps the machine's time: see ntp.go. Whichever is used may be
+// the wrong one, and doubt.go keeps account of that. Checked does no I/O, and is safe for concurrent use.
 type Checked struct {
 	machine Clock
 	panel   Panel
 	belief  atomic.Pointer[belief]  // nil until the store has told its time
 	verdict atomic.Pointer[verdict] // the latest
 
-	mayHaveThawed atomic.Bool
-	leaps         atomic.Uint64
-	origin        atomic.Int64 // the machine's time of day less its monotonic time, in nanoseconds
+	hasDated atomic.Bool // a commit
+	leaps    atomic.Uint64
+	origin   atomic.Int64 // the machine's time of day less its monotonic time, in nanoseconds
 
 	mu    sync.Mutex // orders changes of belief, and guards the rest
 	rival rival
-	// thaw follows the replies that have been set aside, from the first that put the time of day far behind.
-	thaw struct {
-		began Instant // when that first one came
-		dates int     // it, and each that has since contradicted the run before it
-		// hinted is when a reply came that fits unchanged dates as well as a freeze, or zero.
-		// It holds up no commit, but keeps a doubt open until a later request has been answered.
-		hinted Instant
-	}
-	// vouched is the last time of day, as this clock told it, that a later reply bore out.
-	vouched           reading
-	sure              time.Time     // the same for quick replies only, since a slow one fits a freeze as long as its round trip
-	driftSinceVouched time.Duration // the most that there can have been, up to when a doubt arose
-	unsettled         bool          // a doubt has arisen, and has neither ended nor been withdrawn
-	doubts            []Doubt       // those that have ended
-
-	ntp           ntpWatch
-	leadIsAssumed bool // the dates have been ahead from the start, and NTP has yet to prove them wrong
-	suspicion     suspicion
-	audit         audit
-	following     reading // the machine's time when the dates were first preferred to it, or zero if they are not
+	ntp   ntpWatch
+	lead  lead
+	audit audit
+	asked Instant // see TakeTurnToAsk
 }
 
 // belief is immutable.
 type belief struct {
 	estimate
-	lead time.Duration // of the store's dates over the true time; the estimate is net of it
-	// lag is that of dates which the machine's time is upheld against, and lagLeaptAt is when they left it, or zero. See lag.go.
-	lag        offset
-	lagLeaptAt Instant
 	// corroborated says that the machine's time has been near the store's, and that the
 	// store's has kept step with the monotonic clock since.
 	corroborated bool
@@ -128,10 +101,7 @@ type belief struct {
 	synchronised bool
 	// storeJumped says that the store's time has left the steady time faster than drift can explain.
 	storeJumped bool
-	// onTrial says that the store's time was far from the steady time after an idle spell, and has
-	// yet to be confirmed by a reply after trialEnd. If the store has jumped, no reply can confirm
-	// it, and the trial lasts until one of the clocks is set.
-	onTrial  bool
+	// trialEnd is set if the store's time was far from the steady time after an idle spell.
 	trialEnd Instant
 }
 
@@ -157,24 +127,21 @@ func (b *belief) judge(machine reading) Status {
 		return Status{Agreed, skew}
 	case !b.corroborated && skew.Abs() > MaxUnexplained:
 		return Status{Disputed, skew}
+	case stepped && b.synchronised: // until the kernel has been asked who set it
+		return Status{Corrected, step}
 	case !b.storeJumped && !b.synchronised || stepped || skew.Abs() > MaxUnexplained:
 		return Status{Corrected, skew}
-	case b.onTrial && b.at >= b.trialEnd:
-		return Status{Disputed, skew}
 	}
 	return Status{Upheld, skew}
 }
 
-// mayHaveStopped reports whether a machine's time that would be upheld may be over MaxError behind. A virtual
-// machine that was frozen with both of its clocks stopped sees just what it would if the store had jumped ahead.
-func (b belief) mayHaveStopped(machine reading) bool {
-	b.onTrial = false
-	now := b.offsetFrom(machine.wall)
-	return b.judge(machine).State == Upheld && (now.most > MaxError || b.lag.leapsTo(now))
-}
-
 func (b *belief) bearsOutSteady(now Instant) bool {
 	return b != nil && !b.steady.wall.IsZero() && b.admits(b.steady.carriedTo(now), now)
+}
+
+// wasSet reports whether the machine's time of day has left the steady time.
+func (b *belief) wasSet(machine reading) bool {
+	return !b.steady.wall.IsZero() && machine.wall.Sub(b.steady.carriedTo(machine.at)).Abs() >= minStep
 }
 
 // step returns how far the machine's time of day has been set forward since the belief was formed.
@@ -191,7 +158,7 @@ type rival struct {
 
 // NewChecked returns a clock that follows machine until it observes the store's time.
 func NewChecked(machine Clock) *Checked {
-	return &Checked{machine: machine, ntp: ntpWatch{lowest: math.MaxInt64}}
+	return &Checked{machine: machine}
 }
 
 // Now implements Clock.
@@ -214,12 +181,6 @@ func (status Status) correct(wall time.Time) time.Time {
 // Status says how the machine's time of day compares with the store's now.
 func (c *Checked) Status() Status {
 	_, status := c.read()
-	if b := c.belief.Load(); b != nil && b.lead > 0 {
-		status.Skew -= b.lead
-		if status.State == Agreed {
-			status.State = Upheld
-		}
-	}
 	return status
 }
 
@@ -260,15 +221,11 @@ func (c *Checked) readMachine() (r reading) {
 }
 
 // OnTrial reports whether a wrong server of the store would explain the dates as well as a wrong
-// machine would. Nothing that lasts may be dated until further replies have settled that.
+// machine would. Nothing that lasts may be dated until further replies have settled that, or trialSpan has passed.
 func (c *Checked) OnTrial() bool {
 	b := c.belief.Load()
-	return b != nil && b.onTrial
+	return b != nil && b.trialEnd != 0 && c.machine.Now() < b.trialEnd
 }
-
-// MayHaveThawed reports whether replies that are still set aside put the time of day over MaxError behind. That is
-// the first sign of a machine that was frozen with both of its clocks stopped, so nothing that lasts should be dated yet.
-func (c *Checked) MayHaveThawed() bool { return c.mayHaveThawed.Load() }
 
 // Leaps returns a count that rises at each sign that the monotonic clock has missed some time: the machine's time
 // of day has been set forward, or a reply's date is far ahead. No lease from before a leap can be relied on.
@@ -314,6 +271,10 @@ func (c *Checked) FreshFor() time.Duration {
 // SurelyFreshFor is FreshFor for a commit that is about to be dated. It asks the kernel, so neither it
 // nor a later reading can miss an earlier suspend.
 func (c *Checked) SurelyFreshFor() time.Duration {
+	if !c.hasDated.Load() {
+		c.Doubts() // which forgets any time that the clock has left by now
+		c.hasDated.Store(true)
+	}
 	c.machine.Now()
 	return c.FreshFor()
 }
@@ -361,97 +322,49 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	machine := c.readMachine()
+	reply := estimateFrom(date.Round(0), sent, machine.at)
+	c.reviewLocked(machine) // the time that was told until now
 	old := c.beliefLocked(machine)
-	now, wall := machine.at, machine.wall
-	if old != nil {
-		date = date.Add(-old.lead)
+	next, accepted := c.reviseLocked(old, reply, machine.wall)
+	if accepted {
+		c.adoptLocked(old, next, machine, sent)
 	}
-	reply := estimateFrom(date.Round(0), sent, now)
-	if old != nil {
-		c.audit.noteDate(reply.offsetFrom(wall.Add(-old.lead)), c.ntp.lowest, now)
+	c.hearLocked(reply, sent, machine, accepted)
+}
+
+// adoptLocked replaces the belief, through the reply to a request sent at the given instant.
+func (c *Checked) adoptLocked(old *belief, next belief, machine reading, sent Instant) {
+	now := machine.at
+	next.corroborated = next.corroborated || machine.wall.Sub(next.midpoint(now)).Abs() <= MaxUnexplained
+	if next.synchronised && !c.ntp.synchronised() && c.audit.open != nil { // NTP has sided with the dates
+		next.steady, next.storeJumped = reading{}, false
 	}
-	differs := c.rival.contradicts(reply)
-	next, accepted := c.reviseLocked(old, reply, wall)
-	if !accepted {
-		if old != nil {
-			c.noteSetAsideLocked(reply, old, differs)
-			c.reviewLocked()
-		}
-		return
+	next.synchronised = c.ntp.synchronised()
+	if next.synchronised && next.judge(machine).State != Agreed {
+		next.steady, next.storeJumped, next.corroborated = machine, true, false
 	}
-	if c.MayHaveThawed() && sent < c.thaw.began {
-		// It may have been dated before a freeze, and so cannot outvote the replies after it. But if it fits the
-		// old dates, it may as well be a right date among wrong ones, so they must start their run again.
-		if _, fitsOld := old.with(reply); fitsOld {
-			c.rival = rival{}
-		}
-		return
-	}
-	c.rival, c.thaw.dates = rival{}, 0
-	if sent >= c.thaw.hinted {
-		c.thaw.hinted = 0
-	}
-	next.corroborated = next.corroborated || wall.Sub(next.midpoint(now)).Abs() <= MaxUnexplained
-	c.consultNTPLocked(&next, machine)
-	c.reviewLagLocked(&next, machine)
-	next.reviewTrial(old, machine, sent)
+	next.reviewTrial(old, machine)
 	next.seen = machine
 	if now.Sub(sent) <= quickReply && sent >= next.setForward {
 		next.freshUntil = now.Add(freshFor)
 	}
+	c.rival = rival{}
 	c.belief.Store(&next)
-	c.mayHaveThawed.Store(false) // after the new belief, which may be on trial
-	c.reviewFollowingLocked(old, &next, machine)
-	c.vouchLocked(sent)
 }
 
-// reviewTrial begins or ends a trial, once b has replaced old through the reply to a request sent at the given instant.
-func (b *belief) reviewTrial(old *belief, machine reading, sent Instant) {
+// reviewTrial begins or ends a trial, once b has replaced old.
+func (b *belief) reviewTrial(old *belief, machine reading) {
 	if b.judge(machine).State == Agreed {
 		b.steady = machine
 	}
 	switch now := machine.at; {
 	case b.bearsOutSteady(now):
-		b.storeJumped, b.onTrial = false, false
-	case b.storeJumped:
-		if !b.onTrial {
-			b.trialEnd = now.Add(trialSpan)
-		}
-		b.onTrial = b.mayHaveStopped(machine)
-	case old.bearsOutSteady(now) && b.midpoint(now).Sub(old.midpoint(now)).Abs() > MaxError:
-		b.onTrial, b.trialEnd = true, now.Add(trialSpan)
-	case sent >= b.trialEnd:
-		b.onTrial = false
+		b.storeJumped, b.trialEnd = false, 0
+	case !b.storeJumped && old.bearsOutSteady(now) && b.midpoint(now).Sub(old.midpoint(now)).Abs() > MaxError:
+		b.trialEnd = now.Add(trialSpan)
+	case b.storeJumped || now >= b.trialEnd:
+		b.trialEnd = 0
 	}
-}
-
-// noteSetAsideLocked takes note of a reply that has been set aside. Only one that differs from the run before it
-// can end the hold on commits, since any other bears the freeze out.
-func (c *Checked) noteSetAsideLocked(reply estimate, old *belief, differs bool) {
-	told := reply.offsetFrom(c.Wall())
-	farAhead := told.least > 0 && told.most > MaxError || old.lag.leapsTo(told)
-	// A reply that begins a new run may be the sign of a second freeze.
-	if farAhead && (c.thaw.dates == 0 || c.rival.replies == 1) {
-		c.leaps.Add(1)
-	}
-	if c.thaw.dates == 0 {
-		if !farAhead {
-			return
-		}
-		if told.least+old.lead <= c.ntp.lowest && c.ntp.ask(c.machine) {
-			c.thaw.hinted = reply.at
-			return
-		}
-		c.thaw.began = reply.at
-	} else if !differs {
-		return
-	}
-	c.thaw.dates++
-	wild := c.thaw.dates >= thawDates && reply.at.Sub(c.thaw.began) >= thawSpan
-	if wild && c.ntp.ask(c.machine) { // as many freezes in a row would look the same
-		c.doubtUntilSampledLocked(c.readMachine())
-	}
-	c.mayHaveThawed.Store(!wild)
 }
 
 // reviseLocked returns the belief after a reply, or false if the reply is set aside for now.
@@ -459,6 +372,10 @@ func (c *Checked) noteSetAsideLocked(reply estimate, old *belief, differs bool) 
 func (c *Checked) reviseLocked(old *belief, reply estimate, wall time.Time) (_ belief, accepted bool) {
 	next, agrees := old.with(reply)
 	if agrees && !moves(old, next, wall) {
+		return next, true
+	}
+	if !agrees && reply.contains(wall, reply.at) && old.wasSet(reading{wall, reply.at}) && !old.admits(wall, reply.at) {
+		next.estimate = reply // both clocks have leapt alike, as when a hypervisor sets the machine that it thaws
 		return next, true
 	}
 	c.rival.add(reply)
@@ -506,11 +423,6 @@ func moves(old *belief, next belief, wall time.Time) bool {
 		return true
 	}
 	return next.midpoint(now).Sub(old.midpoint(now)).Abs() > dateResolution
-}
-
-func (r *rival) contradicts(reply estimate) bool {
-	_, agrees := r.narrow(reply)
-	return r.replies > 0 && !agrees
 }
 
 // add extends the run with a reply, or starts a new run if the reply disagrees with it.

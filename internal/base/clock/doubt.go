@@ -5,121 +5,354 @@ import (
 	"time"
 )
 
-// MaxDoubts is how many ended doubts a clock remembers.
-const MaxDoubts = 16
+// A clock cannot tell which of two witnesses is wrong, but it can tell that they differ. So there is one rule:
+//
+//	When a witness contradicts the time that the clock tells, that time is in doubt,
+//	from the last moment at which so large an error was ruled out.
+//
+// The witnesses are the date on each reply, the machine's time of day, and the clock itself when it changes its time.
+// A doubt is withdrawn if the clock has kept to its time and is proved right: the dates leap back to it, or NTP bears
+// it out. Otherwise the doubt ends when the witnesses agree again, and stays for good. No doubt changes the time told.
 
-// Doubt is a period in which the machine may have been frozen with both of its clocks stopped, or the clock went by wrong dates.
-// What the clock dated within it happened within it, but perhaps much later than its date.
+const (
+	// maxDoubts bounds the ended doubts. Beyond it the oldest two become one.
+	maxDoubts = 256
+	// slewDivisor bounds how fast a time daemon mends a clock. Dates that come back no faster do not prove it right.
+	slewDivisor = 10
+	// Few replies show a small error, so a doubt that nothing has refuted ends only after calmSpan,
+	// and once the replies have ruled out all but a slight error, or there have been calmReplies.
+	calmReplies = 100
+	calmSpan    = 10 * time.Second
+	// askDivisor spaces out the requests that may settle a doubt, by this part of its age.
+	askDivisor = 10
+)
+
+// Doubt is a period in which the clock may have been wrong. What it dated within the period happened within the period.
 type Doubt struct {
-	// From is the last time that a quick reply of the store bore out.
 	From time.Time
-	// Until is when the clock caught up. It is zero while it is unknown whether the machine's time or
-	// the store's is the wrong one. If it turns out to be the store's, the doubt is withdrawn.
+	// Until is zero while the doubt may yet grow, or be withdrawn.
 	Until time.Time
-	// Late says that things may also have happened before their dates.
+	// Within bounds how long after its date a thing happened.
+	Within time.Duration
+	// Late says that a thing may also have happened as long before its date.
 	Late bool
 }
 
-// Doubts returns the latest doubts, in order. Only the last can be without an end.
-func (c *Checked) Doubts() []Doubt {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.leadIsAssumed {
-		c.ntp.ask(c.machine) // or an idle node would miss the samples
+// offset is a range in which a witness puts the true time, less the clock's.
+type offset struct{ least, most time.Duration }
+
+func (o offset) less(d time.Duration) offset { return offset{o.least - d, o.most - d} }
+func (o offset) reversed() offset            { return offset{-o.most, -o.least} }
+
+// fits reports whether a right clock explains o, if the witness may lag by so much.
+func (o offset) fits(lag time.Duration) bool { return o.least <= Tolerance && o.most >= -Tolerance-lag }
+
+// alibis holds, for each multiple of Tolerance, the last time at which a reply ruled out a greater error in one direction.
+type alibis [MaxError / Tolerance]reading
+
+func (a *alibis) note(most time.Duration, sent reading) {
+	for i := max(most-1, 0) / Tolerance; int(i) < len(a) && a[i].at <= sent.at; i++ {
+		a[i] = sent
 	}
-	if c.reviewLocked() {
-		return append(slices.Clone(c.doubts), Doubt{From: c.sure})
-	}
-	return slices.Clone(c.doubts)
 }
 
-// reviewLocked reports whether the store's dates are far ahead of the time that it last bore out, and
-// the matter is unsettled. Once it is settled, there is a doubt for good if the clock has leapt forward.
-func (c *Checked) reviewLocked() (unsettled bool) {
-	if c.vouched.wall.IsZero() {
+func (a *alibis) against(err time.Duration) reading {
+	return a[min(max(err, Tolerance), MaxError)/Tolerance-1]
+}
+
+// charge is a doubt that is still open.
+type charge struct {
+	from         reading
+	opened, last Instant // when a witness first and last contradicted the clock
+	calm         int     // the replies since
+	// slow and fast are the least by which the clock was said to be so, as of last. They are zero if it never was.
+	slow, fast time.Duration
+	// spread holds the clock and every witness. A freeze can have lasted for all of it, if the dates lagged before.
+	spread offset
+	// forward and back are how far the clock's time is now from the earliest and the latest that it has gone by.
+	forward, back time.Duration
+	moved         Instant // when the clock last changed its time, if it has: not all that it told can then be right
+	needsNTP      bool    // the dates lagged, so a freeze would bring them back too
+}
+
+// within doubles as it grows, so that it seldom has to be stored again.
+func (ch *charge) within() time.Duration {
+	bound := time.Second
+	for bound < ch.spread.most-ch.spread.least+ch.forward+ch.back && bound > 0 {
+		bound *= 2
+	}
+	return max(bound, 0)
+}
+
+func (ch *charge) doubt() Doubt {
+	d := Doubt{From: ch.from.wall, Within: ch.within(), Late: ch.fast != 0}
+	if d.Late {
+		d.From = d.From.Add(-d.Within)
+	}
+	return d
+}
+
+// refutedBy reports whether a reply rules out every error that was alleged, even if a time daemon has been mending it.
+func (ch *charge) refutedBy(o offset, now Instant) bool {
+	slewed := now.Sub(ch.last) / slewDivisor
+	return !ch.needsNTP && (ch.slow == 0 || o.most < ch.slow-slewed) && (ch.fast == 0 || -o.least < ch.fast-slewed)
+}
+
+// restate returns the error that has to be refuted, once a witness has put it in the range o.
+func restate(alleged, slewed time.Duration, o offset) time.Duration {
+	if alleged != 0 {
+		alleged = max(alleged-slewed, time.Nanosecond)
+	}
+	switch {
+	case o.least <= 0:
+		return alleged
+	case alleged == 0 || o.most < alleged:
+		return o.least
+	case o.least > alleged+dateResolution: // another fault, whose end would say nothing of the first
+		return alleged
+	}
+	return max(alleged, o.least)
+}
+
+// audit applies the rule.
+type audit struct {
+	told       reading // the clock's time at the last review, or zero before any reply
+	floor      reading // no new doubt reaches back beyond this
+	slow, fast alibis
+	open       *charge
+	ended      []Doubt
+
+	// A reply that is dated long after its request hides a freeze of that length. The last
+	// such request was sent at vague, and hides up to hidden. The last of any other was sent at prompt.
+	prompt reading
+	vague  Instant
+	hidden time.Duration
+}
+
+func later(a, b reading) reading {
+	if b.at > a.at {
+		return b
+	}
+	return a
+}
+
+// accuse takes in a witness that contradicts the clock.
+func (a *audit) accuse(o offset) {
+	from, now := a.slow.against(o.least), a.told.at
+	if o.most < 0 {
+		from = a.fast.against(-o.most)
+	}
+	from = later(a.floor, from)
+	if a.open == nil {
+		a.open = &charge{from: from, opened: now, last: now}
+	} else if from.at < a.open.from.at {
+		a.open.from = from
+	}
+	ch := a.open
+	slewed := now.Sub(ch.last) / slewDivisor
+	ch.slow, ch.fast = restate(ch.slow, slewed, o), restate(ch.fast, slewed, o.reversed())
+	ch.last, ch.calm, ch.spread = now, 0, offset{min(ch.spread.least, o.least), max(ch.spread.most, o.most)}
+}
+
+// move takes in that the clock has changed its time.
+func (a *audit) move(by time.Duration) {
+	if by.Abs() > Tolerance {
+		a.accuse(offset{by, by})
+		a.open.moved = a.told.at
+	}
+	if ch := a.open; ch != nil {
+		ch.forward, ch.back = max(ch.forward+by, 0), max(ch.back-by, 0)
+	}
+}
+
+// followDates takes in that the clock goes by the dates, which are coarse, and which the machine contradicts.
+func (a *audit) followDates(steady reading, skew time.Duration) {
+	a.accuse(offset{Tolerance, dateResolution})
+	a.accuse(offset{-dateResolution, -Tolerance})
+	a.open.moved = a.told.at
+	if skew.Abs() <= MaxUnexplained { // or it has been set since, against both the monotonic clock and the dates
+		a.accuse(offset{skew, skew})
+	}
+	if !steady.wall.IsZero() {
+		skew = steady.carriedTo(a.told.at).Sub(a.told.wall)
+		a.accuse(offset{skew, skew})
+	}
+}
+
+// time takes in how promptly a request was dated.
+func (a *audit) time(o offset, sent Instant) {
+	if o.most <= max(o.least, 0)+MaxError {
+		a.prompt = later(a.prompt, reading{a.told.carriedTo(sent), sent})
+	} else if sent >= a.vague {
+		a.vague, a.hidden = sent, o.most
+	}
+}
+
+// agree takes in a reply that fits the clock. It speaks only for the time at which its
+// request was sent, since the machine may have been frozen while the reply was on its way.
+func (a *audit) agree(o offset, sent Instant, awaitNTP bool) {
+	now, then := a.told.at, reading{a.told.carriedTo(sent), sent}
+	a.slow.note(o.most, then)
+	a.fast.note(-o.least, then)
+	ch := a.open
+	if ch == nil || sent < ch.last || o.most > MaxError {
+		return
+	}
+	ch.calm++
+	switch {
+	case ch.moved != 0:
+		a.end(now)
+	case ch.refutedBy(o, now):
+		a.open = nil
+	case !awaitNTP && (ch.calm >= calmReplies || a.borneOut().at > ch.last) && now.Sub(ch.last) >= calmSpan:
+		a.end(now)
+	}
+}
+
+// end leaves the open doubt for good, up to an instant since which the clock has kept to its time.
+func (a *audit) end(at Instant) {
+	d, then := a.open.doubt(), reading{a.told.carriedTo(at), at}
+	d.Until = then.wall.Add(a.open.back + time.Microsecond)
+	a.ended, a.open, a.floor = append(a.ended, d), nil, later(a.floor, then)
+	if len(a.ended) > maxDoubts {
+		x, y := a.ended[0], a.ended[1]
+		ends := []time.Time{x.From, x.Until, y.From, y.Until}
+		slices.SortFunc(ends, time.Time.Compare)
+		a.ended = a.ended[1:]
+		a.ended[0] = Doubt{From: ends[0], Until: ends[3], Within: max(x.Within, y.Within), Late: x.Late || y.Late}
+	}
+}
+
+// reviewLocked hears every witness but the dates, and reports whether none contradicts the clock.
+func (c *Checked) reviewLocked(machine reading) (agreed bool) {
+	a, b, status := &c.audit, c.belief.Load(), Status{}
+	if b != nil {
+		status = b.judge(machine)
+	}
+	now, expected := reading{status.correct(machine.wall).Round(0), machine.at}, a.told.carriedTo(machine.at)
+	moved := now.wall.Sub(expected)
+	switch {
+	case a.told.at == 0 || moved.Abs() > Tolerance && !c.hasDated.Load():
+		*a, c.lead, moved = audit{floor: now}, lead{}, 0
+	case status.State == Disputed: // nothing is dated by such a time
+		now.wall, moved = expected, 0
+	}
+	a.told = now
+	a.move(moved)
+	c.ntp.ask(c.machine, machine, a.open != nil)
+	if moved.Abs() > Tolerance && !c.ntp.synchronised() {
+		c.lead = lead{}
+	}
+	switch {
+	case status.State == Disputed:
 		return false
+	case status.State != Corrected:
+		c.heedNTPLocked()
+		return true
+	case !b.bearsOutSteady(now.at) && !b.synchronised:
+		a.followDates(b.steady, status.Skew)
+		return false
+	case !b.contains(machine.wall, now.at) && !c.ntp.synchronised():
+		return true // the machine was set, against both its own earlier time and the dates
 	}
-	c.reviewSuspicionLocked()
-	b, machine := c.belief.Load(), c.readMachine()
-	status, expected := b.judge(machine), c.vouched.carriedTo(machine.at)
-	if !c.unsettled { // else the allowance would grow to excuse any freeze, while the node waits for its clock to be set
-		c.driftSinceVouched = machine.at.Sub(c.vouched.at) / driftDivisor
-	}
-	c.unsettled = c.leadIsAssumed || c.suspicion.open() || c.MayHaveThawed() || c.thaw.hinted != 0 ||
-		(b.onTrial || status.State == Disputed) && b.midpoint(machine.at).Sub(expected) > b.lag.most
-	if c.unsettled || status.State == Disputed {
-		return c.unsettled
-	}
-	used := status.correct(machine.wall).Round(0)
-	if used.Sub(expected) > max(MaxError, c.driftSinceVouched+dateResolution) {
-		c.endDoubtLocked(reading{wall: used, at: machine.at})
-	}
-	c.auditLocked(machine, status.State)
+	a.accuse(offset{status.Skew, status.Skew})
 	return false
 }
 
-// suspicion follows signs of a freeze that are too weak to hold up commits. It keeps a doubt open until NTP has settled them.
-type suspicion struct {
-	first          reading // the machine's time at the first sign, or when part of the doubt was last withdrawn
-	last           Instant
-	unsynchronised bool // the kernel has said so since, as it does while a time daemon slews the clock
-}
-
-func (s suspicion) open() bool { return s.last != 0 }
-
-// doubtUntilSampledLocked takes note of such a sign.
-func (c *Checked) doubtUntilSampledLocked(machine reading) {
-	if !c.suspicion.open() {
-		c.suspicion.first = machine
+// hearLocked takes in what one reply shows. One that the belief has set aside can raise a doubt, but not settle one.
+func (c *Checked) hearLocked(reply estimate, sent Instant, machine reading, accepted bool) {
+	a, agreed := &c.audit, c.reviewLocked(machine)
+	o := offset{reply.earliest.Sub(a.told.wall), reply.latest.Sub(a.told.wall)}
+	if c.lead.follow(o, machine.at) {
+		c.leaps.Add(1)
 	}
-	c.suspicion.last = machine.at
-}
-
-// reviewSuspicionLocked withdraws as much of the doubt as samples have borne out, or leaves it for good if NTP has had to correct the clock.
-func (c *Checked) reviewSuspicionLocked() {
-	s := &c.suspicion
-	if !s.open() {
+	var lag time.Duration
+	if c.ntp.synchronised() {
+		lag = dateResolution // some servers renew their Date only once a second, and no freeze puts a clock ahead
+	}
+	o = o.less(c.lead.proved)
+	a.time(o, sent)
+	if !o.fits(lag) {
+		a.accuse(offset{max(o.least, min(o.most, 0)-MaxError), min(o.most, max(o.least, 0)+MaxError)}) // the rest is its round trip
+		a.open.needsNTP = a.open.needsNTP || o.most < 0 && accepted && c.ntp.synchronised()
 		return
 	}
-	synchronised := c.ntp.ask(c.machine)
-	switch machine, proved := c.readMachine(), c.ntp.sampled[0]; {
-	case !synchronised:
-		s.unsynchronised = true
-	case s.unsynchronised || machine.wall.Sub(s.first.carriedTo(machine.at)) >= minStep:
-		c.endDoubtLocked(reading{wall: machine.wall.Round(0), at: machine.at})
-		*s = suspicion{}
-	case proved >= s.first.at:
-		c.vouched = reading{wall: machine.carriedTo(proved), at: proved}
-		c.sure, s.first = c.vouched.wall, machine
-		if proved >= s.last {
-			*s = suspicion{}
+	if agreed && accepted {
+		a.agree(o, sent, c.ntp.mayClear(a.open))
+	}
+}
+
+// review locks the clock, and brings the audit up to date.
+func (c *Checked) review() (_ *audit, unlock func()) {
+	c.mu.Lock()
+	if c.audit.told.at != 0 {
+		c.reviewLocked(c.readMachine())
+	}
+	return &c.audit, c.mu.Unlock
+}
+
+// Doubts returns the doubts, in the order in which they arose. Only the last can be without an end.
+func (c *Checked) Doubts() []Doubt {
+	a, unlock := c.review()
+	defer unlock()
+	if a.open != nil {
+		return append(slices.Clone(a.ended), a.open.doubt())
+	}
+	return slices.Clone(a.ended)
+}
+
+// Unconfirmed returns the doubt, if any, that every reply of late has been dated over a second after
+// its request. That contradicts nothing, but a freeze explains it as well as a slow store does.
+func (c *Checked) Unconfirmed() (Doubt, bool) {
+	a, unlock := c.review()
+	defer unlock()
+	since, unconfirmed := a.unconfirmed()
+	return Doubt{From: since.wall, Within: a.hidden}, unconfirmed
+}
+
+func (a *audit) unconfirmed() (since reading, _ bool) {
+	since = later(a.floor, a.prompt)
+	return since, a.vague > since.at
+}
+
+// BorneOut returns the last time at which replies ruled out all but a slight error. It is zero if there has been none.
+func (c *Checked) BorneOut() time.Time {
+	a, unlock := c.review()
+	defer unlock()
+	return a.borneOut().wall
+}
+
+func (a *audit) borneOut() reading {
+	both := a.slow.against(minStep)
+	if fast := a.fast.against(minStep); fast.at < both.at {
+		both = fast
+	}
+	return later(a.floor, both)
+}
+
+// Latest returns the latest that the time of day may be, if a witness has contradicted the clock, and otherwise its time.
+func Latest(c Clock) time.Time {
+	if checked, ok := c.(*Checked); ok {
+		a, unlock := checked.review()
+		defer unlock()
+		if a.open != nil {
+			return c.Wall().Add(a.open.spread.most)
 		}
 	}
+	return c.Wall()
 }
 
-// endDoubtLocked leaves the time up to now in doubt for good.
-func (c *Checked) endDoubtLocked(now reading) {
-	c.keepDoubtLocked(Doubt{From: c.sure, Until: now.wall}, now)
-}
-
-// keepDoubtLocked adds a doubt that has ended, and starts afresh from now.
-func (c *Checked) keepDoubtLocked(d Doubt, now reading) {
-	c.doubts = append(c.doubts[max(len(c.doubts)+1-MaxDoubts, 0):], d)
-	c.vouched, c.sure, c.audit = now, now.wall, audit{}
-}
-
-// vouchLocked takes note of a reply that has been accepted. It vouches only for the time at
-// which its request was sent, since the machine may have been frozen while the reply was on its way.
-func (c *Checked) vouchLocked(sent Instant) {
-	if c.reviewLocked() || !c.vouched.wall.IsZero() && sent < c.vouched.at {
-		return
+// TakeTurnToAsk reports whether the caller should ask the store for the time, to settle a doubt. Turns get rarer as that ages.
+func (c *Checked) TakeTurnToAsk() bool {
+	a, unlock := c.review()
+	defer unlock()
+	since, wanted := a.unconfirmed()
+	if a.open != nil {
+		since.at, wanted = a.open.opened, true
 	}
-	b, machine := c.belief.Load(), c.readMachine()
-	if status := b.judge(machine); status.State != Disputed {
-		now := reading{wall: status.correct(machine.wall), at: machine.at}
-		c.vouched = reading{wall: now.carriedTo(sent), at: sent}
-		if c.sure.IsZero() || machine.at.Sub(sent) <= quickReply {
-			c.sure = c.vouched.wall
-		}
+	if now := a.told.at; wanted && now.Sub(c.asked) >= now.Sub(since.at)/askDivisor {
+		c.asked = now
+		return true
 	}
+	return false
 }

@@ -14,11 +14,11 @@ func TestAReplyFromBeforeAFreezeDoesNotWithdrawTheDoubt(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		c.Observe(time.Now().Add(30*time.Second), c.Now())
 		c.Observe(date, sent)
-		if !c.MayHaveThawed() || len(c.Doubts()) == 0 {
+		if len(c.Doubts()) == 0 {
 			t.Error("a reply that was on its way during the freeze outvoted the first after it")
 		}
 		c.Observe(time.Now(), c.Now())
-		if c.MayHaveThawed() || len(c.Doubts()) > 0 {
+		if len(c.Doubts()) > 0 {
 			t.Error("a later reply did not outvote one wrong date")
 		}
 	})
@@ -34,7 +34,7 @@ func TestLateRepliesStillBreakARunOfWrongDates(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			c.Observe(time.Now().Add(30*time.Second), c.Now())
 			c.Observe(time.Now(), sent)
-			if c.OnTrial() {
+			if c.Status().State != Agreed {
 				t.Fatal("wrong dates were accepted, although no two came in a row")
 			}
 			if len(c.Doubts()) == 0 {
@@ -42,7 +42,7 @@ func TestLateRepliesStillBreakARunOfWrongDates(t *testing.T) {
 			}
 		}
 		c.Observe(time.Now(), c.Now())
-		if c.MayHaveThawed() || len(c.Doubts()) > 0 {
+		if len(c.Doubts()) > 0 {
 			t.Error("a later reply did not outvote the wrong dates")
 		}
 	})
@@ -75,7 +75,7 @@ func TestASilentStoreDoesNotWearOutADoubt(t *testing.T) {
 	for name, interlude := range map[string]func(c *Checked, beforeFreeze Instant){
 		"after a late reply": func(c *Checked, beforeFreeze Instant) {
 			c.Observe(time.Now(), beforeFreeze)
-			time.Sleep(thawSpan + time.Second)
+			time.Sleep(4 * time.Second)
 		},
 		"for longer than a run lasts": func(*Checked, Instant) { time.Sleep(freshFor + time.Second) },
 	} {
@@ -85,10 +85,10 @@ func TestASilentStoreDoesNotWearOutADoubt(t *testing.T) {
 				c.Observe(time.Now(), c.Now())
 				beforeFreeze := c.Now()
 				hear := func() {
-					for i := range thawDates {
+					for i := range 6 {
 						time.Sleep(10 * time.Millisecond)
 						c.Observe(time.Now().Add(30*time.Second), c.Now())
-						if len(c.Doubts()) == 0 || !c.MayHaveThawed() && !c.OnTrial() {
+						if len(c.Doubts()) == 0 {
 							t.Fatalf("reply %d ended the doubt, although it bore it out", i)
 						}
 					}
@@ -98,29 +98,10 @@ func TestASilentStoreDoesNotWearOutADoubt(t *testing.T) {
 				for range 60 {
 					hear()
 				}
-				if !c.OnTrial() {
+				if c.Status().State != Upheld {
 					t.Error("the store's dates were never accepted")
 				}
 			})
-		})
-	}
-}
-
-// The first dates show their lead only to half a second, so a later one can seem ahead though nothing has changed.
-func TestUnderNTPASlowReplyHoldsUpCommitsOnlyIfTheDatesHaveLeapt(t *testing.T) {
-	for _, leap := range []time.Duration{0, 2 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			c := NewChecked(Sampled{Clock: Runtime(), Every: time.Minute})
-			date := func() time.Time { return time.Now().Add(17900 * time.Millisecond).Truncate(time.Second) }
-			for range rivalReplies {
-				c.Observe(date(), c.Now())
-			}
-			sent := c.Now()
-			time.Sleep(2100 * time.Millisecond)
-			c.Observe(date().Add(leap), sent)
-			if c.MayHaveThawed() != (leap > 0) {
-				t.Errorf("after a leap of %v, MayHaveThawed is %v", leap, c.MayHaveThawed())
-			}
 		})
 	}
 }
@@ -133,12 +114,29 @@ func TestUnderNTPASlowReplyThatFitsAFreezeStillOpensADoubt(t *testing.T) {
 		sent := c.Now()
 		time.Sleep(2500 * time.Millisecond)
 		c.Observe(date().Add(time.Second), sent)
-		if c.MayHaveThawed() || len(c.Doubts()) == 0 {
-			t.Errorf("MayHaveThawed is %v, and the doubts are %v", c.MayHaveThawed(), c.Doubts())
+		if len(c.Doubts()) == 0 {
+			t.Error("there is no doubt")
 		}
+		time.Sleep(300 * time.Millisecond)
 		c.Observe(date(), c.Now())
 		if len(c.Doubts()) > 0 {
 			t.Error("a later reply did not withdraw the doubt")
+		}
+	})
+}
+
+// A time daemon that the node cannot ask mends a thawed clock gradually, so the dates come back though the clock was wrong.
+func TestDatesThatCreepBackWithdrawNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewChecked(Runtime())
+		c.Observe(time.Now(), c.Now())
+		c.SurelyFreshFor()
+		for behind := 5 * time.Second; behind > -5*time.Second; behind -= 5 * time.Millisecond {
+			time.Sleep(70 * time.Millisecond)
+			c.Observe(time.Now().Add(max(behind, 0)).Truncate(time.Second), c.Now())
+		}
+		if d := c.Doubts(); len(d) != 1 || d[0].Until.IsZero() || d[0].Within < 5*time.Second {
+			t.Errorf("the doubts are %v", d)
 		}
 	})
 }

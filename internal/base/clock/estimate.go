@@ -8,8 +8,8 @@ const (
 	driftDivisor = 20
 	// dateResolution is that of an HTTP Date header, which is rounded down.
 	dateResolution = time.Second
-	// leastTolerance is how far outside an estimate the machine's time may always be.
-	leastTolerance = 100 * time.Millisecond
+	// Tolerance is how far two right clocks may differ.
+	Tolerance = 100 * time.Millisecond
 )
 
 // estimate bounds the store's time of day at one instant of the monotonic clock.
@@ -52,15 +52,10 @@ func (e estimate) narrow(newer estimate) (estimate, bool) {
 // leaves. The bounds are not widened for drift: a machine's two clocks drift together, so a
 // jump of its time of day shows however old the estimate is.
 func (e estimate) admits(wall time.Time, now Instant) bool {
-	const least, most = leastTolerance, time.Second
+	const least, most = Tolerance, time.Second
 	tolerance := min(max(MaxError-least-e.width()-e.drift(now), least), most)
 	ahead := wall.Sub(e.midpoint(now))
 	return -e.width()/2-least <= ahead && ahead <= e.width()/2+tolerance
-}
-
-// alwaysAdmits is admits with the tolerance of an estimate that has grown old.
-func (e estimate) alwaysAdmits(wall time.Time, now Instant) bool {
-	return wall.Sub(e.midpoint(now)).Abs() <= e.width()/2+leastTolerance
 }
 
 // contains is admits with no tolerance.

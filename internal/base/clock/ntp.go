@@ -5,13 +5,18 @@ import "time"
 // Two clocks that differ cannot show which of them is wrong. Where NTP keeps the machine's, the kernel is a third witness,
 // and the machine's time is upheld against any dates within MaxUnexplained.
 //
-// But a machine that was frozen claims to be synchronised until its next NTP sample. So dates that are over MaxError
-// ahead hold up commits, as they do without NTP, until samples have been taken since. They are then known to
-// be wrong by that much, which is called their lead, and is subtracted from each. A further leap is suspected afresh.
+// But a machine that was frozen claims to be synchronised until its next NTP sample. So the doubt that such dates raise
+// stays open until samples have been taken since. The dates are then known to be wrong by that much, which is called
+// their lead, and only a change of the lead raises another.
 
-// maxBound is the largest error bound of a synchronised clock. The kernel adds 0.5 ms
-// to the bound each second, and systemd-timesyncd may take a sample only every 2,048 s.
-const maxBound = 1250 * time.Millisecond
+const (
+	// maxBound is the largest error bound of a synchronised clock. The kernel adds 0.5 ms
+	// to the bound each second, and systemd-timesyncd may take a sample only every 2,048 s.
+	maxBound     = 1250 * time.Millisecond
+	boundDivisor = 2000
+	// askKernelEvery is how often a busy node asks what NTP has found.
+	askKernelEvery = time.Second
+)
 
 // Bounded is a Clock that knows how wrong its time of day may be.
 type Bounded interface {
@@ -26,102 +31,86 @@ type NTP struct{ System }
 // ntpWatch follows the kernel's error bound.
 type ntpWatch struct {
 	bound time.Duration // or zero, if the clock was not synchronised
-	asked Instant
+	asked reading
 	// sampled has, for each of the last two samples, an instant before it. The older is first. One
 	// sample is not enough, since a time daemon may act on a reply that it received before a freeze.
 	sampled [2]Instant
-
-	// The dates' lead has been between least and most since leadSince.
-	least, most time.Duration
-	leadSince   Instant
-	// lowest is the least upper bound that the lead has had. Dates within it have not been seen to leap
-	// since the node started, or since NTP last proved a greater lead.
-	lowest time.Duration
+	// lapsed is when the clock was last set, or found to be out. Later samples say nothing of the time before.
+	lapsed Instant
 }
 
-// ask reports whether the machine's clock is synchronised.
-func (w *ntpWatch) ask(machine Clock) bool {
+func (w *ntpWatch) synchronised() bool { return w.bound != 0 }
+
+// mayClear reports whether further samples could withdraw a doubt.
+func (w *ntpWatch) mayClear(ch *charge) bool {
+	return ch != nil && w.synchronised() && w.lapsed < ch.from.at
+}
+
+// ask asks the kernel, unless it has just done so, the clock has not been set since, and it is not in doubt.
+func (w *ntpWatch) ask(machine Clock, now reading, inDoubt bool) {
 	bounded, ok := machine.(Bounded)
-	if !ok {
-		return false
+	first, passed := w.asked.at == 0, now.at.Sub(w.asked.at)
+	wasSet := !first && now.wall.Sub(w.asked.carriedTo(now.at)).Abs() > Tolerance
+	if !ok || !first && !wasSet && !inDoubt && passed < askKernelEvery {
+		return
 	}
-	now := machine.Now()
 	bound, ok := bounded.ErrorBound()
-	if !ok || bound > maxBound {
-		w.bound, w.sampled = 0, [2]Instant{}
-		return false
+	if bound = max(bound, time.Nanosecond); !ok || bound > maxBound {
+		bound = 0
 	}
-	if bound < w.bound {
-		w.sampled = [2]Instant{w.sampled[1], w.asked}
+	// A daemon that slews makes no step, but owns up in the bound.
+	if widened := !first && bound-w.bound-passed/boundDivisor >= minStep; bound == 0 || wasSet || widened {
+		w.sampled, w.lapsed = [2]Instant{}, now.at
+	} else if bound < w.bound {
+		w.sampled = [2]Instant{w.sampled[1], w.asked.at}
 	}
 	w.bound, w.asked = bound, now
-	return true
 }
 
-// leadHasMoved takes in the range of the dates' lead, and reports whether it has left the range that was being watched.
-func (w *ntpWatch) leadHasMoved(least, most time.Duration, now Instant) bool {
-	if w.leadSince != 0 && least <= w.most+dateResolution && most >= w.least-dateResolution {
+// lead is how far the store's dates are ahead of the clock.
+type lead struct {
+	seen   time.Duration
+	since  Instant       // every reply from then on has fitted seen
+	proved time.Duration // what seen was when NTP last bore the clock out
+}
+
+// follow takes in a reply, and reports whether the dates have leapt ahead.
+func (l *lead) follow(o offset, now Instant) (leapt bool) {
+	if o.less(l.seen).fits(dateResolution) {
 		return false
 	}
-	w.least, w.most, w.leadSince = least, most, now
-	return true
+	change := o.least - l.seen
+	l.seen, l.since = o.least, now
+	if change.Abs() > MaxError && o.fits(0) { // the store has been mended
+		l.seen = 0
+	}
+	return change > 0
 }
 
-// leadIsProved reports whether NTP has borne the machine's time out since the dates took their lead.
-func (w *ntpWatch) leadIsProved() bool { return w.sampledSince(w.leadSince) }
-
-// sampledSince reports whether NTP has borne the machine's time out since an instant.
-func (w *ntpWatch) sampledSince(at Instant) bool { return w.sampled[0] >= at }
-
-// setLead changes what is subtracted from the dates.
-func (b *belief) setLead(lead time.Duration) {
-	b.earliest, b.latest, b.lead = b.earliest.Add(b.lead-lead), b.latest.Add(b.lead-lead), lead
-}
-
-// consultNTPLocked revises a belief that has just taken in a reply.
-func (c *Checked) consultNTPLocked(b *belief, machine reading) {
-	w, told := &c.ntp, b.offsetFrom(machine.wall.Add(-b.lead))
-	w.lowest = min(w.lowest, told.most)
-	if b.lead == 0 && !b.lag.lags() && !c.leadIsAssumed && b.alwaysAdmits(machine.wall, machine.at) && b.judge(machine).State == Agreed {
-		w.leadSince, b.synchronised = 0, false
+// heedNTPLocked clears the time that NTP's samples have borne out.
+func (c *Checked) heedNTPLocked() {
+	a, proved := &c.audit, c.ntp.sampled[0]
+	if proved <= a.floor.at {
 		return
 	}
-	lead := b.lead + b.midpoint(machine.at).Sub(machine.wall)
-	moved := w.leadHasMoved(told.least, told.most, machine.at)
-	b.synchronised = w.ask(c.machine)
-	if c.leadIsAssumed && (moved || !b.synchronised) { // the machine may have been frozen after all
-		b.setLead(0)
-		b.steady, b.storeJumped = reading{}, false
-		c.leadIsAssumed = false
-		c.endDoubtLocked(reading{wall: machine.wall.Round(0).Add(max(told.most, 0)), at: machine.at})
+	a.floor = reading{a.told.carriedTo(proved), proved}
+	explained := proved >= c.lead.since
+	if explained {
+		c.lead.proved = c.lead.seen
 	}
-	if lead.Abs() < minStep {
-		b.setLead(0)
-	}
-	if !b.synchronised {
-		return
-	}
-	c.leadIsAssumed = c.leadIsAssumed && !w.leadIsProved()
-	if b.judge(machine).State == Agreed {
-		return
-	}
-	b.steady, b.storeJumped, b.corroborated = machine, true, false
-	switch {
-	case lead > MaxUnexplained:
-	case lead < b.lead:
-		b.setLead(max(lead, 0))
-	case w.leadIsProved():
-		b.setLead(min(lead, w.most))
-		if told.least > w.lowest {
-			w.lowest = min(told.most, w.most)
+	switch ch := a.open; {
+	case ch == nil:
+	case ch.moved != 0:
+		if explained {
+			a.end(max(ch.moved, c.ntp.lapsed))
 		}
-	case told.least <= w.lowest && b.mayHaveStopped(machine):
-		// Samples can be half an hour apart, which is too long for every start beside
-		// such a store to wait. So commits go on, and their times are in doubt meanwhile.
-		b.setLead(lead)
-		c.leadIsAssumed = true
-		if c.sure.IsZero() {
-			c.vouched, c.sure = machine, machine.wall.Round(0)
+	case !c.ntp.mayClear(ch):
+		if explained {
+			a.end(a.told.at)
 		}
+	case explained:
+		a.open = nil
+	default:
+		ch.from = later(ch.from, a.floor)
 	}
 }

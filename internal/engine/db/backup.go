@@ -15,6 +15,9 @@ import (
 
 // This is all that a backup may ask of a database: see backup.Source.
 
+// notesEvery is how often a backup has the notes of former owners listed. Its rounds may be seconds apart.
+const notesEvery = 10 * time.Minute
+
 // Cut archives every commit so far, and holds the history of the manifest that says so.
 // An idle database is not closed meanwhile, since the hold would end with it.
 func (d *DB) Cut(ctx context.Context) (backup.Cut, error) {
@@ -25,7 +28,12 @@ func (d *DB) Cut(ctx context.Context) (backup.Cut, error) {
 	if err := d.Confirm(ctx, d.Last().Seq); err != nil {
 		return backup.Cut{}, err
 	}
-	if err := d.detach(ctx, func() error { return d.archiver.merge(nil) }); err != nil {
+	if read := d.notes.Load().read; read == 0 || d.env.Store.Clock().Now().Sub(read) >= notesEvery {
+		if err := d.readNotes(ctx); err != nil {
+			return backup.Cut{}, err
+		}
+	}
+	if err := d.detach(ctx, d.archiver.recordDoubts); err != nil {
 		return backup.Cut{}, err
 	}
 	state, release, err := d.holdHistory(ctx)

@@ -1,7 +1,7 @@
 package db_test
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -23,6 +23,7 @@ import (
 type timed struct {
 	*source
 	machine, store *clock.Faulty
+	way            objstore.Bucket // to the bucket, if it is not direct
 }
 
 func withClocks(t *testing.T, test func(timed)) {
@@ -36,7 +37,7 @@ func withClocks(t *testing.T, test func(timed)) {
 // takeOver opens a database on a new machine, whose clock is right.
 func (s timed) takeOver(id base.DatabaseID) timed {
 	s.machine = clock.NewFaulty(clock.Runtime())
-	client := objstore.NewClient(simstore.Dated{Bucket: s.bucket, Now: s.store.Wall}, objstore.Config{Clock: s.machine})
+	client := objstore.NewClient(simstore.Dated{Bucket: cmp.Or[objstore.Bucket](s.way, s.bucket), Now: s.store.Wall}, objstore.Config{Clock: s.machine})
 	env := db.NewEnv(db.EnvConfig{Store: client, Cache: dbtest.NewEnv(s.t, s.bucket).Cache})
 	s.source = &source{t: s.t, bucket: s.bucket, env: env, DB: dbtest.OpenIn(s.t, env, id, db.Options{})}
 	return s
@@ -166,14 +167,8 @@ func TestWrongDatesDoNotOutvoteAClockThatHasKeptStep(t *testing.T) {
 				time.Sleep(c.idle)
 				s.store.Set(offset, 0)
 				time.AfterFunc(c.wrongFor, func() { s.store.Set(0, 0) })
-				wrongFrom := time.Now()
 				for range 40 {
-					// Dates that stay ahead are what a frozen machine sees, so after 20 s commits are refused until they end.
-					if offset > 0 && c.wrongFor > 20*time.Second {
-						s.commitExactlyOrRefuse(wrongFrom.Add(20*time.Second), wrongFrom.Add(c.wrongFor))
-					} else {
-						s.commitWithin(0)
-					}
+					s.commitWithin(0)
 					time.Sleep(c.wrongFor / 20)
 				}
 			})
@@ -195,58 +190,34 @@ func (s timed) commitExactlyOrRefuse(from, until time.Time) {
 }
 
 // A frozen virtual machine may stop both of its clocks. To it the store's time has then jumped ahead.
-func TestAMachineThatWasFrozenDoesNotGoOnByItsLateClock(t *testing.T) {
+func TestAMachineThatWasFrozenGoesOnByItsLateClockOnlyUnderADoubt(t *testing.T) {
 	for _, frozenFor := range []time.Duration{2500 * time.Millisecond, 10 * time.Second, 50 * time.Second} {
 		withClocks(t, func(s timed) {
 			s.commitWithin(0)
 			s.machine.Set(0, -1)
 			time.Sleep(frozenFor)
 			s.machine.Set(-frozenFor, 0)
-			thawed := time.Now()
-			for time.Since(thawed) < time.Minute {
-				ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
-				began := time.Now()
-				commit, err := s.Commit(ctx, kv.Batch{})
-				if ctx.Err() != nil {
-					s.t.Fatal("a commit was neither made nor refused")
-				}
-				cancel()
-				noticed := began.Sub(thawed) > 2*time.Second // which takes three replies that span a second
-				if late := began.Sub(commit.Time.Time()); err == nil && noticed && late > clock.MaxError {
-					s.t.Fatalf("%v after a freeze of %v, a commit's time is %v behind", began.Sub(thawed), frozenFor, late)
-				} else if err != nil && !errors.Is(err, base.ErrNotCommitted) {
-					s.t.Fatal(err)
-				}
-				time.Sleep(200 * time.Millisecond)
-			}
-			if _, err := s.env.CheckClock(); !errors.Is(err, db.ErrClockSkew) {
-				s.t.Errorf("a minute after a freeze of %v, the node has not stood down: %v", frozenFor, err)
+			for thawed := time.Now(); time.Since(thawed) < time.Minute; time.Sleep(200 * time.Millisecond) {
+				s.commitTrulyOrInDoubt(time.Now())
 			}
 			s.machine.Set(0, 0)
 			s.commitWithin(0)
+			s.wantExactRestore()
 		})
 	}
 }
 
 // Nothing of the node runs during a freeze, so here the store's clock keeps the true time, and moves on in an instant.
-func TestAMachineThatWasFrozenDatesNoCommitEarlyOnceItHasHeardFromTheStore(t *testing.T) {
-	for _, frozenFor := range []time.Duration{2500 * time.Millisecond, 10 * time.Second, 50 * time.Second, time.Hour} {
-		withClocks(t, func(s timed) {
-			s.commitWithin(0)
-			s.store.Set(frozenFor, 0)
-			s.set(s.DB, "before any reply", kv.NewValue(nil))
-			for i := range 10 {
-				began := s.store.Wall()
-				commit, err := s.Commit(s.t.Context(), kv.Batch{})
-				if late := began.Sub(commit.Time.Time()); err == nil && late > clock.MaxError {
-					s.t.Fatalf("after a freeze of %v, commit %d is dated %v early", frozenFor, i+2, late)
-				} else if err != nil && !errors.Is(err, db.ErrClockSkew) {
-					s.t.Fatal(err)
-				}
-				time.Sleep(100 * time.Millisecond)
-			}
-		})
-	}
+func TestAMachineThatWasFrozenForAnHourStandsDown(t *testing.T) {
+	withClocks(t, func(s timed) {
+		s.commitWithin(0)
+		s.store.Set(time.Hour, 0)
+		s.commitTrulyOrInDoubt(s.store.Wall())
+		time.Sleep(2 * time.Second) // it takes three replies that span a second
+		if _, err := s.Commit(s.t.Context(), kv.Batch{}); !errors.Is(err, db.ErrClockSkew) {
+			s.t.Errorf("a commit gave %v", err)
+		}
+	})
 }
 
 func TestASmallStepOfTheClockShiftsNoCommit(t *testing.T) {
@@ -262,17 +233,13 @@ func TestASmallStepOfTheClockShiftsNoCommit(t *testing.T) {
 	}
 }
 
-func TestAThawedMachineStillHoldsCommitsAfterAQuietSpell(t *testing.T) {
+func TestAThawedMachineStillDoubtsItsCommitsAfterAQuietSpell(t *testing.T) {
 	withClocks(t, func(s timed) {
 		s.commitWithin(0)
 		s.store.Set(30*time.Second, 0)
 		s.set(s.DB, "before any reply", kv.NewValue(nil))
 		time.Sleep(4 * time.Second)
-		began := s.store.Wall()
-		commit, err := s.Commit(s.t.Context(), kv.Batch{})
-		if early := began.Sub(commit.Time.Time()); err == nil && early > clock.MaxError {
-			s.t.Errorf("it is dated %v early", early)
-		}
+		s.commitTrulyOrInDoubt(s.store.Wall())
 	})
 }
 
@@ -320,7 +287,7 @@ func TestDatesThatFlapStopNeitherCommitsNorReads(t *testing.T) {
 				}
 				return time.Now()
 			}
-			client := objstore.NewClient(simstore.Dated{Bucket: store.Bucket("a"), Now: dates}, objstore.Config{Clock: clock.Runtime()})
+			client := objstore.NewClient(simstore.Dated{Bucket: store.Bucket("a"), Now: dates, Stamp: time.Now}, objstore.Config{Clock: clock.Runtime()})
 			env := db.NewEnv(db.EnvConfig{Store: client, Cache: dbtest.NewEnv(t, simstore.NewMemory()).Cache})
 			s := timed{source: &source{t: t, env: env, DB: dbtest.OpenIn(t, env, base.NewDatabaseID(), db.Options{})}}
 			s.commitWithin(0)

@@ -3,6 +3,7 @@ package db
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,15 +12,17 @@ import (
 	clusterversion "github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/history"
 	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/wal"
 )
 
-// A machine that was frozen with both of its clocks stopped dates commits too early, until the store's
-// first reply. It cannot correct them, because a store whose dates are wrong sends the same replies. So
-// it records the period in its manifests, and a restore to a moment in that period is refused if it would
-// include any of those commits. Doubts change no commit and no commit time.
+// A restore is exact, or is refused. An owner whose clock is contradicted cannot correct its commits' times, because
+// the other witness may be the wrong one. So it goes on committing, and records the period in its manifests. A restore
+// is refused if a commit of that period may belong on the other side of its moment. Doubts come from three places:
 //
-// The reply to a commit's own segment raises the doubt. So nobody is told of that commit until the doubt
-// is stored or withdrawn, and a crash cannot leave a commit that was acknowledged without its doubt.
+//   - The owner's clock: see clock.Doubt. The reply to a commit's own segment may raise one, so nobody is told of
+//     that commit until the doubt is stored or withdrawn.
+//   - The segments that a takeover recovers, if they landed long after their dates. Their owner had no time to store one.
+//   - The notes of earlier owners, on what their clocks learnt afterwards: see note.go.
 
 const (
 	// doubtPause is how long the store has to take back a wrong date before that costs a manifest.
@@ -30,69 +33,101 @@ const (
 	heldPoll = 20 * time.Millisecond
 )
 
-// watch is a run of epochs in which one process, and so one clock, has dated all of a database's commits.
-// What that clock learns while the database is closed, for or against a doubt, is recorded when it opens again.
-type watch struct {
-	began           base.Timestamp   // when the first takeover ended, by this node's clock
-	inheritedDoubts []manifest.Doubt // those that earlier owners left without an end
-	lastEpoch       base.Epoch
+// stint is the commits that this node's clock dated in one epoch.
+type stint struct {
+	epoch       base.Epoch
+	began       base.Timestamp // when the takeover ended
+	after, last base.Timestamp // the times of the last commit before the epoch, and of the last in it
 }
 
-// watchFor returns the watch of the epoch that a takeover has just begun.
-func (e *Env) watchFor(m *manifest.Manifest) watch {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	w, ok := e.watches[m.DB]
-	forgetful := len(e.Store.Clock().Doubts()) >= clock.MaxDoubts // a doubt that it has forgotten would seem withdrawn
-	if !ok || w.lastEpoch+1 != m.Epoch || forgetful {
-		w.began = base.TimestampOf(e.Clock.Wall())
-		w.inheritedDoubts = slices.DeleteFunc(slices.Clone(m.Doubts), func(d manifest.Doubt) bool { return !d.Open() })
+// doubts returns those of the clock's doubts that concern the commits.
+func (s stint) doubts(periods ...clock.Doubt) (doubts []manifest.Doubt) {
+	for _, p := range periods {
+		d, earliest := manifest.Doubt{Within: p.Within, Late: p.Late, Epoch: s.epoch}, s.after
+		if !p.Until.IsZero() {
+			d.Until, d.Epoch = base.TimestampOf(p.Until), 0
+		}
+		if p.Late {
+			earliest = base.TimestampOf(earliest.Time().Add(-p.Within))
+		}
+		d.From = max(base.TimestampOf(p.From), earliest) + 1
+		if s.last > s.after && s.last >= d.From && !d.EndsBy(s.began) {
+			doubts = append(doubts, d)
+		}
 	}
-	w.lastEpoch = m.Epoch
-	e.watches[m.DB] = w
-	return w
+	return doubts
 }
 
-// doubts returns what a manifest should list: the ended doubts that it has, and the new ones.
-// It leaves out any that end before the horizon.
-func (t *tenure) doubts(m *manifest.Manifest) []manifest.Doubt {
-	all := slices.DeleteFunc(slices.Clone(m.Doubts), manifest.Doubt.Open)
-	for _, d := range t.newDoubts() {
-		if !lists(all, d) {
-			all = append(all, d)
-		}
-	}
-	return slices.DeleteFunc(all, func(d manifest.Doubt) bool { return d.EndsBy(m.Horizon) })
+func (t *tenure) stint() stint {
+	return stint{t.epoch, t.began, t.inheritedTime, t.writer.Last().Time}
 }
 
-// newDoubts returns the doubts that earlier owners left without an end, and those of this node's clock.
-// They are few, whereas a manifest may have thousands that have ended.
-func (t *tenure) newDoubts() []manifest.Doubt {
-	var own []manifest.Doubt
-	// All the commits of earlier owners were made before this one began, but its own clock may have been late then.
-	began := t.began
-	for _, period := range t.env.Store.Clock().Doubts() {
-		d := manifest.Doubt{From: base.TimestampOf(period.From) + 1, Late: period.Late}
-		if !period.Until.IsZero() {
-			d.Until = base.TimestampOf(period.Until)
-		}
-		if d.Covers(t.began) {
-			began = d.Until
-		}
-		if !d.EndsBy(t.began) && t.writer.Last().Time >= d.From {
-			own = append(own, d)
+// inheritedDoubts returns the doubts that earlier owners left without an end, or did not live to record.
+// All their commits were made by now, but this node's own clock may be behind.
+func (e *Env) inheritedDoubts(m *manifest.Manifest, tail []wal.Group, last base.Timestamp) (doubts []manifest.Doubt) {
+	latest := clock.Latest(e.Clock)
+	if slow, unconfirmed := e.Store.Clock().Unconfirmed(); unconfirmed {
+		latest = latest.Add(slow.Within)
+	}
+	now := max(base.TimestampOf(latest), last) + 1
+	for _, d := range m.Doubts {
+		if d.Open() {
+			d.Until = now
+			doubts = append(doubts, d)
 		}
 	}
-	var all []manifest.Doubt
-	for _, d := range t.inheritedDoubts {
-		all = append(all, manifest.Doubt{From: d.From, Until: began})
+	var skew time.Duration
+	if status := e.Store.Clock().Status(); status.State == clock.Upheld {
+		skew = max(status.Skew, 0) // a store whose clock lags would hide as long a freeze
 	}
-	for _, d := range own {
-		if !lists(all, d) {
-			all = append(all, d)
+	if d, late := landedLate(tail, skew); late {
+		d.Until = min(d.Until, now)
+		doubts = append(doubts, d)
+	}
+	return doubts
+}
+
+// landedLate returns the doubt about any commits that the store, whose clock lags by so much, received long after their dates.
+func landedLate(tail []wal.Group, lag time.Duration) (d manifest.Doubt, late bool) {
+	stamp := base.Timestamp(math.MaxInt64)
+	for _, g := range slices.Backward(tail) {
+		if g.Landed == 0 {
+			continue
 		}
+		stamp = min(stamp, g.Landed) // it was durable as soon as any later group was
+		landed := stamp.Time().Add(lag)
+		if by := landed.Sub(g.Times[0].Time()); by > wal.LateLanding {
+			const rounding = time.Second
+			d.From, d.Until, d.Within = g.Times[0], max(d.Until, base.TimestampOf(landed.Add(rounding))), max(d.Within, by+rounding)
+		}
+	}
+	return d, d.From != 0
+}
+
+// newDoubts returns the doubts that a manifest may lack, or must renew. They are few, whereas it may have thousands that have ended.
+//
+// Slow replies raise one only about commits that are archived. Until then their segments show when they landed.
+func (t *tenure) newDoubts(m *manifest.Manifest) []manifest.Doubt {
+	checked, s := t.env.Store.Clock(), t.stint()
+	slow, unconfirmed := checked.Unconfirmed() // first, since a reply may turn it into one of the others
+	all := slices.Concat(t.inheritedDoubts, t.notes.Load().raised, s.doubts(checked.Doubts()...))
+	if unconfirmed {
+		s.last = m.Archived.Time
+		slow.Within = 0 // or each reply would call for a manifest
+		all = append(all, s.doubts(slow)...)
 	}
 	return all
+}
+
+// withDoubts returns a manifest's ended doubts and some more, less any that are withdrawn, or end before the horizon.
+func (t *tenure) withDoubts(m *manifest.Manifest, more []manifest.Doubt) []manifest.Doubt {
+	all, cleared := slices.DeleteFunc(slices.Clone(m.Doubts), manifest.Doubt.Open), t.notes.Load().cleared
+	for _, d := range more {
+		if !slices.Contains(all, d) {
+			all = append(all, d)
+		}
+	}
+	return slices.DeleteFunc(all, func(d manifest.Doubt) bool { return d.EndsBy(m.Horizon) || cleared[d.Epoch] })
 }
 
 // mayRecordDoubts reports whether the cluster version allows doubts. A manifest that has any shows that it does.
@@ -100,16 +135,24 @@ func (t *tenure) mayRecordDoubts(m *manifest.Manifest) bool {
 	return len(m.Doubts) > 0 || t.mayWrite(clusterversion.Doubts)
 }
 
-// doubtsToRecord is doubts, if the cluster version allows them.
+// storable returns as much of a doubt as the cluster version allows.
+func (t *tenure) storable(d manifest.Doubt) manifest.Doubt {
+	if !t.env.hasNotes(t.log.Lineage.DB) {
+		d.Within, d.Epoch, d.Late = 0, 0, d.Late && t.mayWrite(clusterversion.Release030)
+	}
+	return d
+}
+
+// doubtsToRecord returns what a manifest should list.
 func (t *tenure) doubtsToRecord(m *manifest.Manifest) []manifest.Doubt {
 	if !t.mayRecordDoubts(m) {
 		return nil
 	}
-	doubts := t.doubts(m)
-	for i, d := range doubts {
-		doubts[i].Late = d.Late && (t.mayWrite(clusterversion.Release030) || slices.Contains(m.Doubts, d))
+	more := t.newDoubts(m)
+	for i, d := range more {
+		more[i] = t.storable(d)
 	}
-	return doubts
+	return t.withDoubts(m, more)
 }
 
 // doubtLoop brings the manifest up to date as soon as a doubt arises, ends or is withdrawn.
@@ -125,7 +168,6 @@ func (a *archiver) doubtLoop() {
 		case !unrecorded:
 			select {
 			case <-a.doubtNews:
-				a.env.Store.ResolveClock(a.ctx) // or a quiet node would never learn that it had followed wrong dates
 			case <-a.ctx.Done():
 			}
 			continue
@@ -133,10 +175,18 @@ func (a *archiver) doubtLoop() {
 		if still, unrecorded := a.reviewDoubts(); !unrecorded || !slices.Equal(still, doubts) {
 			continue // a new doubt has a pause of its own
 		}
-		if !a.retry("recording a doubt about commit times", func() error { return a.merge(func(*manifest.Manifest) {}) }) {
+		if !a.retry("recording a doubt about commit times", a.recordDoubts) {
 			return
 		}
 	}
+}
+
+// recordDoubts merges the log, and creates a manifest in any case if the doubts have changed.
+func (a *archiver) recordDoubts() error {
+	if _, unrecorded := a.reviewDoubts(); unrecorded {
+		return a.merge(func(*manifest.Manifest) {})
+	}
+	return a.merge(nil)
 }
 
 func (t *tenure) reviewDoubts() (doubts []manifest.Doubt, unrecorded bool) {
@@ -145,19 +195,27 @@ func (t *tenure) reviewDoubts() (doubts []manifest.Doubt, unrecorded bool) {
 	return doubts, !slices.Equal(doubts, m.Doubts)
 }
 
+// awaitDates waits for d, and meanwhile asks the store for the time, if that may settle a doubt.
+func (t *tenure) awaitDates(d time.Duration) {
+	ctx, cancel := context.WithTimeout(t.ctx, d)
+	defer cancel()
+	t.env.Store.ReviewClock(ctx)
+	<-ctx.Done()
+}
+
 // awaitDoubts returns once the manifest has any doubt that there is about the commits up to seq, which are visible.
 func (t *tenure) awaitDoubts(ctx context.Context, seq base.Seq) error {
 	if seq <= base.Seq(t.cleared.Load()) {
 		return nil
 	}
 	visible := t.writer.Visible()
-	latest := t.writer.Last().Time // none of those commits is dated later
+	commits := t.stint() // which has all of those
 	for {
 		stopped := context.Cause(t.ctx) // from before the manifest is read
 		switch {
 		case seq <= base.Seq(t.cleared.Load()):
 			return nil
-		case t.doubtsAreListed(latest):
+		case t.doubtsAreListed(commits):
 			t.cleared.Store(uint64(visible))
 			return nil
 		case stopped != nil:
@@ -170,88 +228,48 @@ func (t *tenure) awaitDoubts(ctx context.Context, seq base.Seq) error {
 	}
 }
 
-// doubtsAreListed reports whether the manifest has every doubt that began by a time.
-// It may lack their ends, which a successor would supply.
-func (t *tenure) doubtsAreListed(by base.Timestamp) bool {
+// doubtsAreListed reports whether the manifest has every doubt of the clock's about some commits.
+func (t *tenure) doubtsAreListed(commits stint) bool {
 	m := t.chain.Current()
-	missing := func(d manifest.Doubt) bool { return d.From <= by && !d.EndsBy(m.Horizon) && !lists(m.Doubts, d) }
-	return !t.mayRecordDoubts(m) || !slices.ContainsFunc(t.newDoubts(), missing)
+	missing := func(d manifest.Doubt) bool { return !d.EndsBy(m.Horizon) && !lists(m.Doubts, t.storable(d)) }
+	return !t.mayRecordDoubts(m) || !slices.ContainsFunc(commits.doubts(t.env.Store.Clock().Doubts()...), missing)
 }
 
+// lists reports whether d is among some doubts. It may lack its end, which a successor would supply.
 func lists(doubts []manifest.Doubt, d manifest.Doubt) bool {
-	return slices.ContainsFunc(doubts, func(listed manifest.Doubt) bool { return listed.From == d.From })
+	return slices.ContainsFunc(doubts, func(listed manifest.Doubt) bool {
+		return listed.From == d.From && listed.Within == d.Within && listed.Late == d.Late && (listed.Open() || listed.Until == d.Until)
+	})
 }
 
-// awaitDates asks the store for the time, if that may settle a doubt. It returns once it has, or after d.
-func (t *tenure) awaitDates(d time.Duration) {
-	ctx, cancel := context.WithTimeout(t.ctx, d)
-	defer cancel()
-	disputed := func() bool { return t.env.Store.Clock().Status().State == clock.Disputed }
-	if disputed() || !t.env.Store.ClockUnsettled() || t.env.Store.SettleClock(ctx) != nil || disputed() {
-		<-ctx.Done()
-	}
-}
-
-// checkDoubts returns an error if a route leads to a commit that may have been made after the route's end, or leaves
-// out one that may have been made before.
-// A commit's own time passes. It names that commit, whenever it was made, so no doubt puts any state out of reach.
+// checkDoubts is checkRoute, once the store and earlier owners have had their say.
 func (d *DB) checkDoubts(ctx context.Context, r history.Route) error {
-	at := r.Log.Until
-	doubts, err := d.doubtsAbout(ctx, at)
+	err := d.env.Store.SoundClock(ctx, r.Log.Until.Time())
+	if err == nil {
+		d.env.Store.ReviewClock(ctx)
+		err = d.readNotes(ctx)
+	}
 	if err != nil {
-		return notCommitted(fmt.Errorf("%w: waiting for the store to confirm its time: %w", ErrClockSkew, err))
+		return notCommitted(fmt.Errorf("checking the times of commits: %w", err))
 	}
-	for _, doubt := range doubts {
-		last, err := d.lastTimeOn(ctx, r)
-		switch {
-		case err != nil:
+	m := d.chain.Current()
+	return checkRoute(ctx, d.log, r, d.withDoubts(m, d.newDoubts(m)))
+}
+
+// checkRoute returns a *history.DoubtError if a route leads to a commit that may have been made
+// after the route's end, or leaves out one that may have been made before.
+func checkRoute(ctx context.Context, log wal.Log, r history.Route, doubts []manifest.Doubt) error {
+	moment := history.Moment{At: r.Log.Until, Last: r.From.Commit.Time, Next: r.Beyond}
+	if n := len(r.Log.Archives); n > 0 && slices.ContainsFunc(doubts, func(d manifest.Doubt) bool { return d.Covers(moment.At) }) {
+		groups, err := log.ReadArchive(ctx, r.Log.Archives[n-1])
+		if err != nil {
 			return err
-		case last < doubt.From && !doubt.Late, last == at:
-		case doubt.Open():
-			return notCommitted(fmt.Errorf("%w since %v", ErrClockSkew, doubt.From))
-		default:
-			return &history.DoubtError{Asked: at, Last: last, Doubt: doubt}
+		}
+		for _, g := range groups {
+			moment.Narrow(g.Times)
 		}
 	}
-	return nil
-}
-
-// doubtsAbout returns those that cover a time, once the store has had its say. They include one that is too
-// weak to hold up commits, and so is in no manifest: a small leap of the dates, which NTP has yet to judge.
-func (d *DB) doubtsAbout(ctx context.Context, at base.Timestamp) (_ []manifest.Doubt, err error) {
-	store := d.env.Store
-	covering := func() []manifest.Doubt {
-		since, awaited := store.Clock().AwaitsNTP() // first, since a sample turns it into one of the others
-		all := d.doubts(d.chain.Current())
-		if awaited {
-			all = append(all, manifest.Doubt{From: base.TimestampOf(since) + 1})
-		}
-		return slices.DeleteFunc(all, func(doubt manifest.Doubt) bool { return !doubt.Covers(at) })
-	}
-	if sure := store.Clock().BorneOut(); !sure.IsZero() && base.TimestampOf(sure) < at || store.Clock().Status().State == clock.Corrected {
-		err = store.RecheckClock(ctx)
-	}
-	if err == nil && slices.ContainsFunc(covering(), manifest.Doubt.Open) {
-		err = store.SettleClock(ctx)
-	}
-	return covering(), err
-}
-
-// lastTimeOn returns the time of the last commit on a route.
-func (d *DB) lastTimeOn(ctx context.Context, r history.Route) (base.Timestamp, error) {
-	last := r.From.Commit.Time
-	if len(r.Log.Archives) == 0 {
-		return last, nil
-	}
-	groups, err := d.log.ReadArchive(ctx, r.Log.Archives[len(r.Log.Archives)-1])
-	for _, g := range groups {
-		for _, t := range g.Times {
-			if t <= r.Log.Until {
-				last = max(last, t)
-			}
-		}
-	}
-	return last, err
+	return moment.Check(doubts)
 }
 
 // doubtsOfCopy returns the doubts about the last commit that a copy starts with.

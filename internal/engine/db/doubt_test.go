@@ -189,11 +189,9 @@ func TestALateReplyAndASilenceLetNoEarlyCommitPass(t *testing.T) {
 		}
 		checked.Observe(dated, sent)
 		time.Sleep(4 * time.Second)
-		ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Second)
-		defer cancel()
-		if commit, err := s.Commit(ctx, kv.Batch{}); !errors.Is(err, db.ErrClockSkew) {
-			s.t.Errorf("a commit after %v is dated %v, and got %v", during, commit.Time, err)
-		}
+		s.commitTrulyOrInDoubt(s.store.Wall())
+		s.Abort()
+		s.successor(s.ID()).wantDoubt(during)
 	})
 }
 
@@ -244,7 +242,7 @@ func (s timed) withSlowReplies(d time.Duration) (_ timed, slow *atomic.Bool) {
 		}
 		return now
 	}
-	client := objstore.NewClient(simstore.Dated{Bucket: s.bucket, Now: date}, objstore.Config{Clock: s.machine})
+	client := objstore.NewClient(simstore.Dated{Bucket: s.bucket, Now: date, Stamp: s.store.Wall}, objstore.Config{Clock: s.machine})
 	s.env = db.NewEnv(db.EnvConfig{Store: client, Cache: s.env.Cache})
 	s.DB = dbtest.OpenIn(s.t, s.env, s.ID(), db.Options{})
 	return s, slow
@@ -494,10 +492,8 @@ func TestASecondFreezeDuringTheHoldLetsNoEarlyCommitPass(t *testing.T) {
 		}
 		during := s.freeze(20 * time.Second)
 		time.Sleep(4 * time.Second)
-		ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Second)
-		defer cancel()
-		if commit, err := s.Commit(ctx, kv.Batch{}); !errors.Is(err, db.ErrClockSkew) {
-			s.t.Errorf("a commit after %v is dated %v, and got %v", during, commit.Time, err)
-		}
+		s.commitTrulyOrInDoubt(s.store.Wall())
+		s.Abort()
+		s.successor(s.ID()).wantDoubt(during)
 	})
 }

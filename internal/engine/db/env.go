@@ -78,12 +78,12 @@ type Env struct {
 
 	viewProgress atomic.Pointer[chan struct{}] // closed and replaced by noteViewProgress
 	landmark     atomic.Value                  // a string
+	former       formerStints
 
 	mu   sync.Mutex
 	open map[*DB]struct{}
 	// superseded holds the versions that snapshots may still be reading, oldest first.
 	superseded []*version
-	watches    map[base.DatabaseID]watch // of closed databases too
 }
 
 // NewEnv returns an Env with no database open.
@@ -93,7 +93,7 @@ func NewEnv(cfg EnvConfig) *Env {
 	cfg.UploadBytes = cmp.Or(cfg.UploadBytes, 512<<20)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	e := &Env{
-		EnvConfig: cfg, open: make(map[*DB]struct{}), watches: make(map[base.DatabaseID]watch),
+		EnvConfig: cfg, open: make(map[*DB]struct{}),
 	}
 	e.witness = new(wal.Witness)
 	e.Stores = backup.NewStores(cfg.OpenStore, cfg.Cache, cfg.Clock)
@@ -136,6 +136,7 @@ func (e *Env) add(d *DB) {
 // remove forgets a stopped database, and cuts off its remaining snapshots.
 func (e *Env) remove(d *DB) {
 	d.room.close()
+	e.former.add(d.tenure)
 	d.mu.Lock()
 	d.current.Load().layers.Store(nil)
 	d.mu.Unlock()

@@ -1,13 +1,11 @@
 package db_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
@@ -166,9 +164,7 @@ func TestARestoreAfterASmallLeapOfTheDatesWaitsForNTP(t *testing.T) {
 					thawed := s.write("thawed")
 					time.Sleep(leap)
 					s.writeFor(sampleEvery / 2)
-					if _, err := s.restore(during); !errors.Is(err, db.ErrClockSkew) {
-						t.Fatalf("before any sample, a restore into the leap gave %v", err)
-					}
+					s.wantDoubt(during)
 					s.wantAsOf(old+1, "old")
 					s.wantAsOf(thawed, "thawed")
 					if frozen {
@@ -251,7 +247,7 @@ func TestANodeWithdrawsItsDoubtWhenItOpensTheDatabaseAgain(t *testing.T) {
 }
 
 func TestADoubtThatWasBorneOutWhileTheDatabaseWasClosedStays(t *testing.T) {
-	for _, laterFreezes := range []int{0, clock.MaxDoubts + 1} {
+	for _, laterFreezes := range []int{0, 300} { // which is more than a clock keeps apart
 		withClocks(t, func(s timed) {
 			at := s.closeInDoubt()
 			for range 1 + laterFreezes {
@@ -267,7 +263,9 @@ func TestADoubtThatWasBorneOutWhileTheDatabaseWasClosedStays(t *testing.T) {
 
 func TestANodeDoesNotWithdrawTheDoubtOfAnOwnerInBetween(t *testing.T) {
 	withClocks(t, func(s timed) {
-		s.ok(s.Close(s.t.Context()))
+		s.closeInDoubt() // so that it has a doubt of its own to withdraw
+		s.store.Set(0, 0)
+		s.hearDates()
 		at := s.successor(s.ID()).closeInDoubt()
 		s.store.Set(0, 0)
 		s.openAgain()

@@ -1,7 +1,6 @@
 package db_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
-	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 )
@@ -84,11 +82,7 @@ func TestWithNTPWrongDatesShiftNoCommit(t *testing.T) {
 					s.commitWithin(0)
 					time.Sleep(idle)
 					s.store.Set(ahead, 0)
-					var held time.Duration
-					if ahead > clock.MaxError {
-						held = 2*sampleEvery + 5*time.Second
-					}
-					s.commitExactlyFor(4*sampleEvery, held)
+					s.commitExactlyFor(4*sampleEvery, 0)
 					s.wantExactRestore()
 					if status := s.env.Store.Clock().Status(); ahead.Abs() > clock.MaxError && (status.State != clock.Upheld || (status.Skew+ahead).Abs() > time.Second) {
 						t.Errorf("the wrong dates are reported as %+v", status)
@@ -158,12 +152,8 @@ func TestNTPDoesNotVouchForAMachineThatWasFrozenSince(t *testing.T) {
 				s.freeze(frozen)
 				s.write("thawed")
 				for range 3 {
-					ctx, cancel := context.WithTimeout(s.t.Context(), sampleEvery/4)
-					if _, err := s.Commit(ctx, kv.Batch{}); !errors.Is(err, db.ErrClockSkew) {
-						t.Fatalf("after the freeze, a commit gave %v", err)
-					}
-					<-ctx.Done()
-					cancel()
+					s.commitTrulyOrInDoubt(time.Now().Add(frozen))
+					time.Sleep(sampleEvery / 4)
 				}
 				s.machine.Set(frozen, 0)
 				time.Sleep(3 * time.Second)
@@ -187,9 +177,7 @@ func TestANodeThatStartsOnAThawedMachineLetsNoRestoreBeWrong(t *testing.T) {
 				time.Sleep(time.Second)
 				at := s.write("thawed") + 1_000_000
 				time.Sleep(5 * time.Second)
-				if _, err := s.restore(at); !errors.Is(err, db.ErrClockSkew) {
-					t.Errorf("before any sample, a restore gave %v", err)
-				}
+				s.wantDoubt(at)
 				sample(s, k)
 				s.write("meanwhile")
 				after := s.write("after")
@@ -222,11 +210,7 @@ func TestDatesThatLagHideNoFreeze(t *testing.T) {
 					if s.env.Store.Clock().Leaps() == leaps {
 						t.Error("leases from before the freeze are still trusted")
 					}
-					ctx, cancel := context.WithTimeout(s.t.Context(), 15*time.Second)
-					defer cancel()
-					if _, err := s.Commit(ctx, kv.Batch{}); frozen != lag && !errors.Is(err, db.ErrClockSkew) {
-						t.Errorf("after the freeze, a commit gave %v", err)
-					}
+					s.commitTrulyOrInDoubt(time.Now().Add(frozen))
 					s.machine.Set(frozen, 0) // at NTP's next sample
 					time.Sleep(3 * time.Second)
 					after := s.write("after")

@@ -112,7 +112,7 @@ func (d *DB) commitPast(ctx context.Context, at base.Timestamp) error {
 		if try == tries {
 			return fmt.Errorf("%w: the clock has gone back", ErrClockSkew)
 		}
-		if err := d.env.awaitTime(ctx, at); err != nil {
+		if err := d.env.awaitTime(ctx, at+1); err != nil { // or the time would pass for a commit's own
 			return err
 		}
 		if _, err := d.Commit(ctx, kv.Batch{}); err != nil {

@@ -56,15 +56,13 @@ func Recover(ctx context.Context, env *Env, id base.DatabaseID, r Recovery, size
 		if err := env.replayRecovery(ctx, &first, r, sizes); err != nil {
 			return base.Commit{}, err
 		}
-	}
-	last := first.Archived
-	for _, doubt := range first.Doubts {
-		if r.At != backup.End && doubt.Covers(r.At) && doubt.From <= last.Time && last.Time != r.At {
-			return base.Commit{}, &history.DoubtError{Asked: r.At, Last: last.Time, Doubt: doubt}
+	} else if r.At != backup.End {
+		if err := (history.Moment{At: r.At, Last: first.Archived.Time}).Check(first.Doubts); err != nil {
+			return base.Commit{}, err
 		}
 	}
 	first.Origin.Readers = manifest.Onward(first.Checkpoint)
-	return last, manifest.Start(ctx, env.StoreFor(id), env.Clock, first)
+	return first.Archived, manifest.Start(ctx, env.StoreFor(id), env.Clock, first)
 }
 
 // replayRecovery gives a first manifest a checkpoint of its own, at which its history starts.
@@ -72,6 +70,9 @@ func (e *Env) replayRecovery(ctx context.Context, first *manifest.Manifest, r Re
 	stored, newID := newReplayer(e, first), objectIDs(first.Epoch)
 	defer stored.room.close()
 	route, err := r.route(ctx, stored, newID)
+	if err == nil && r.Route == nil {
+		err = checkRoute(ctx, stored.log, route, first.Doubts)
+	}
 	if err != nil {
 		return err
 	}

@@ -30,9 +30,12 @@ type tenure struct {
 	pages  *pack.Store
 	writer *wal.Writer
 
-	watch
-	doubtNews signal        // for doubtLoop
-	cleared   atomic.Uint64 // a base.Seq: the commits up to it need not wait for a doubt to be stored
+	began           base.Timestamp // when the takeover ended, by this node's clock
+	inheritedTime   base.Timestamp // of the last commit before that
+	inheritedDoubts []manifest.Doubt
+	notes           atomic.Pointer[notes]
+	doubtNews       signal        // for doubtLoop
+	cleared         atomic.Uint64 // a base.Seq: the commits up to it need not wait for a doubt to be stored
 
 	objects atomic.Uint64 // the last object number used in this epoch
 
@@ -46,8 +49,10 @@ func startTenure(r *replayer, chain *manifest.Chain, tail []wal.Group, opts Opti
 	t := &tenure{
 		env: r.env, opts: opts, logger: r.env.Logger.With("db", m.DB, "epoch", m.Epoch),
 		epoch: m.Epoch, chain: chain, log: r.log, pages: r.pages,
-		watch: r.env.watchFor(m), doubtNews: newSignal(),
+		began: base.TimestampOf(r.env.Clock.Wall()), inheritedTime: r.last.Time,
+		inheritedDoubts: r.env.inheritedDoubts(m, tail, r.last.Time), doubtNews: newSignal(),
 	}
+	t.notes.Store(new(notes))
 	t.env.noteLandmark(m)
 	t.pages.AddLost(m.Lost...)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())

@@ -123,6 +123,8 @@ func (t Timeline) missing(seq base.Seq) error {
 type Route struct {
 	From ledger.Checkpoint
 	Log  replay.Stretch
+	// Beyond is the time of the first commit after Log's archives, or zero if none is archived.
+	Beyond base.Timestamp
 	// Keeps is what a copy of that state shares with the database for good.
 	Keeps manifest.Hold
 }
@@ -145,6 +147,7 @@ func (t Timeline) Route(ctx context.Context, at base.Timestamp, avoid ...base.Ob
 	}
 	err := t.Log(ctx, from.Commit.Seq, func(a base.ArchiveRef) error {
 		if a.First.Time > at {
+			r.Beyond = a.First.Time
 			return ledger.ErrStop
 		}
 		r.Log.Archives = append(r.Log.Archives, a)
@@ -192,16 +195,4 @@ func (e *RangeError) Error() string {
 		why = "is outside retention"
 	}
 	return fmt.Sprintf("%v %s: the valid range is %v to %v", e.Asked, why, e.Earliest, e.Latest)
-}
-
-// DoubtError is a request for a moment at which it is unknown whether some commits had been made.
-type DoubtError struct {
-	Asked base.Timestamp
-	Last  base.Timestamp // of the last commit that is dated before that
-	manifest.Doubt
-}
-
-func (e *DoubtError) Error() string {
-	return fmt.Sprintf("commit times around %v are in doubt, because a machine was frozen or the store's clock jumped: use a time up to %v, or from %v on, "+
-		"or exactly %v for the last commit that is dated earlier", e.Asked, e.From-1, e.Until, e.Last)
 }

@@ -6,6 +6,7 @@
 //	DB/heat/EPOCH-NUMBER[.bundle]
 //	DB/pack/SHARD/EPOCH-NUMBER[.mirror]
 //	DB/blob/SHARD/EPOCH-NUMBER.CHUNK
+//	notes/DB/EPOCH-...               what a former owner has learnt of its commits' times
 //
 // and those of a log that several databases share:
 //
@@ -68,6 +69,9 @@ func ParseSlot(db base.DatabaseID, name string) (epoch base.Epoch, slot base.Slo
 	_, err := fmt.Sscanf(strings.TrimPrefix(name, LogPrefix(db)), "%x/%x", &epoch, &slot)
 	return epoch, slot, err == nil && name == Slot(db, epoch, slot)
 }
+
+// NotePrefix is the prefix of the notes on a database's commit times. They are outside its own prefix, which only its owner may add to.
+func NotePrefix(db base.DatabaseID) string { return "notes/" + db.String() + "/" }
 
 // HeatPrefix is the prefix of a database's heat maps and bundles. Branches never share one.
 func HeatPrefix(db base.DatabaseID) string { return db.String() + "/heat/" }

@@ -3,6 +3,7 @@ package manifest
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/ledger"
@@ -27,14 +28,18 @@ type History struct {
 	Purged bool `json:"purged,omitempty"`
 }
 
-// Doubt is a period in which an owner's machine may have been frozen, or went by wrong dates. A commit that is dated
-// within it was made within it, but perhaps much later than its date.
+// Doubt is a period in which an owner's clock may have been wrong. A commit that is dated
+// within it was made within it, but perhaps later than its date.
 type Doubt struct {
 	From base.Timestamp `json:"from"`
 	// Until is the first time after the period. It is zero until an owner is sure of the time again.
 	Until base.Timestamp `json:"until,omitempty"`
 	// Late says that such a commit may also have been made before its date. It needs version.Release030.
 	Late bool `json:"late,omitempty"`
+	// Within, unless it is zero, bounds how far from its date such a commit was made. It needs version.Release040.
+	Within time.Duration `json:"within,omitempty"`
+	// Epoch, unless it is zero, is that of an owner who may yet withdraw the doubt. It needs version.Release040.
+	Epoch base.Epoch `json:"epoch,omitempty"`
 }
 
 // Open reports whether the period has no end yet.

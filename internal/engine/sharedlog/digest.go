@@ -97,7 +97,9 @@ func (s successor) read(ctx context.Context, m *Manifest, seen clock.Instant) (c
 	}
 	c, err := s.readEnded(ctx, m)
 	// Every successor must see waivers for itself, since it has to wait for them, and a segment may be put back.
-	if planned && m.ours && err == nil && c.waivers == 0 {
+	// Nor does a digest say that a part landed late, which puts its time in doubt.
+	late := func(p wal.Part) bool { return p.Group.Landed.Time().Sub(p.Group.Times[0].Time()) > wal.LateLanding }
+	if planned && m.ours && err == nil && c.waivers == 0 && !slices.ContainsFunc(c.parts, late) {
 		go s.writeDigest(s.lasting, c)
 	}
 	return c, err

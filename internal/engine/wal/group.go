@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
@@ -29,7 +30,12 @@ type Group struct {
 	// carry, and were uploaded once as the blob Spill instead.
 	Body  []byte
 	Spill base.BlobRef
+	// Landed is when the store says that it received the segment from which the group was recovered, or zero. It is not encoded.
+	Landed base.Timestamp
 }
+
+// LateLanding is how long after its date a commit may reach the store, and need nobody to vouch for its time.
+const LateLanding = time.Second
 
 // Spilled reports whether the group's body is in a blob.
 func (g Group) Spilled() bool { return g.Body == nil }

@@ -56,6 +56,7 @@ func DecodeParts(g Group) ([]Part, error) {
 			return nil, errors.New("a part is not one group")
 		}
 		p.Group = groups[0]
+		p.Group.Landed = g.Landed
 	}
 	return parts, nil
 }

@@ -80,6 +80,7 @@ func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Sl
 	for i, slot := range slots {
 		group.Go(func() error {
 			name := l.slotName(epoch, slot)
+			ctx, modified := objstore.AwaitingModified(ctx)
 			data, err := l.Store.Read(ctx, name, objstore.Range{}, orWaiver(l.slotCheck(epoch, slot, &segments[i])))
 			switch {
 			case err != nil:
@@ -88,6 +89,9 @@ func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Sl
 				return &base.CorruptionError{Object: name, Err: errWaived}
 			case segments[i] == nil:
 				return &base.CorruptionError{Object: name, Err: errors.New("is a seal, but the log builds on it")}
+			}
+			for g := range segments[i].Groups {
+				segments[i].Groups[g].Landed = modified()
 			}
 			l.noteLanded(epoch, slot)
 			return nil

@@ -46,7 +46,7 @@ func (c *client) run(serving context.Context) {
 			patience = 30 * time.Second // a client that gives up breaks the counter's trend
 		}
 		ctx, cancel := context.WithTimeout(c.ctx, patience)
-		c.expect(time.Now(), c.operate(ctx))
+		c.expect(c.operate(ctx))
 		cancel()
 	}
 }
@@ -69,14 +69,7 @@ var excuses = []error{
 	txn.ErrConflict, txn.ErrDeadlock, txn.ErrLockTimeout, txn.ErrLocked,
 }
 
-func (c *client) expect(began time.Time, err error) {
-	if ntp, ok := c.clock.(*ntpClock); ok && errors.Is(err, db.ErrClockSkew) && !errors.Is(err, db.ErrClockOverdue) {
-		c.world.count("clocks: refusals for wrong dates", 1)
-		if !ntp.mayHaveHeldSince(began) {
-			c.world.fail("needless refusal: on %s, whose dates show no freeze: %v", c.name, err)
-		}
-		return
-	}
+func (c *client) expect(err error) {
 	var corruption *base.CorruptionError
 	if err != nil && (errors.As(err, &corruption) || !slices.ContainsFunc(excuses, func(e error) bool { return errors.Is(err, e) })) {
 		c.world.fail("unexpected error: on %s: %v", c.name, err)

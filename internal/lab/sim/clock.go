@@ -58,6 +58,17 @@ type rightClock struct{ clock.Clock }
 
 func (rightClock) jump(dice) {}
 
+// ntpClock is right, and its kernel says so. What errs is the dates that its process gets from the store.
+type ntpClock struct {
+	clock.Sampled
+	dates *clock.Faulty
+}
+
+func (c *ntpClock) jump(d dice) {
+	most := oneOf(d, 0, time.Second, 3*time.Second, 50*time.Second)
+	c.dates.Set(d.between(-most, most), 0)
+}
+
 // clocks is which kind a run's processes have.
 type clocks string
 
@@ -103,10 +114,8 @@ func (p *process) setClock() {
 			return
 		case err == nil:
 		case !ok:
-			if !p.clock.(*ntpClock).mayHaveHeldSince(time.Now()) {
-				p.world.fail("needless refusal: %s does not start, though its dates show no freeze: %v", p.name, err)
-				return
-			}
+			p.world.fail("needless refusal: %s does not start: %v", p.name, err)
+			return
 		default:
 			p.world.count("clocks: too wrong to start", 1)
 			c.Set(0, c.rate-1)

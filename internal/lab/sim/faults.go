@@ -167,11 +167,11 @@ func (i *incident) ambush() {
 	ctx, cancel := context.WithTimeout(old.ctx, 2*old.opts.Lease)
 	defer cancel()
 	c := old.newClient(i.dice.fork())
-	c.expect(time.Now(), c.markOnly(ctx))
+	c.expect(c.markOnly(ctx))
 	i.isolate(2*old.opts.Lease, func() {
 		next := &instance{process: i.bystander(), tenant: i.tenant, opts: drawOptions(i.dice)}
 		if i.launch(next, i.dice.fork()) && next.await(2*old.opts.Lease) {
-			c.expect(time.Now(), c.read(ctx, c.db.Snapshot, []step{c.drawRead()}))
+			c.expect(c.read(ctx, c.db.Snapshot, []step{c.drawRead()}))
 		}
 	})
 }
@@ -324,7 +324,7 @@ func (i *incident) flood() {
 	for range 5 {
 		c := in.newClient(i.dice.fork())
 		c.large = 0.6
-		clients.Go(func() { c.expect(time.Now(), c.operate(ctx)) })
+		clients.Go(func() { c.expect(c.operate(ctx)) })
 	}
 	i.maybeTakeOver()
 	clients.Wait()

@@ -198,9 +198,7 @@ func (p *process) silence(at time.Time) time.Duration {
 
 func (p *process) request(ctx context.Context, kind string, send func(context.Context) error) error {
 	p.pass(kind, false)
-	dated := kind != "delete" // as in simstore.Dated
 	if p.awake() && p.sendsLate && ctx.Err() != nil {
-		dated = false // a date reaches the clock only through the request's own context
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(p.ctx, time.Second)
 		defer cancel()
@@ -208,11 +206,7 @@ func (p *process) request(ctx context.Context, kind string, send func(context.Co
 	if p.ctx.Err() != nil {
 		return errCrashed
 	}
-	sent := time.Now()
 	err := send(ctx)
-	if c, ok := p.clock.(*ntpClock); ok && dated && (err == nil || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrExists)) {
-		c.noteReply(sent)
-	}
 	if err == nil {
 		p.mu.Lock()
 		p.heard = time.Now()

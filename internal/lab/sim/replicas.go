@@ -86,7 +86,7 @@ func (c *client) readReplica(ctx context.Context) {
 	} else if err == nil {
 		result, tally = confirmed, "replicas: reads"
 	} else {
-		c.expect(a.op.at, err)
+		c.expect(err)
 	}
 	c.tenant.history.end(a.op, result)
 	c.world.count(tally, 1)

@@ -161,9 +161,9 @@ func (i *incident) ambushMember() {
 	ctx, cancel := context.WithTimeout(old.ctx, 3*old.lease())
 	defer cancel()
 	c := old.newClient(i.dice.fork())
-	c.expect(time.Now(), c.markOnly(ctx))
+	c.expect(c.markOnly(ctx))
 	if i.dice.chance(0.5) {
-		c.expect(time.Now(), old.db.Checkpoint(ctx)) // which archives its parts, so that the log can be collected
+		c.expect(old.db.Checkpoint(ctx)) // which archives its parts, so that the log can be collected
 	}
 	i.isolate(2*old.lease(), func() {
 		for _, other := range i.residents(old.process) {
@@ -175,7 +175,7 @@ func (i *incident) ambushMember() {
 		i.collectOn(i.bystander(), 0)
 		next := &instance{process: i.bystander(), tenant: i.tenant, opts: drawOptions(i.dice)}
 		if i.launch(next, i.dice.fork()) && next.await(2*old.lease()) {
-			c.expect(time.Now(), c.read(ctx, c.db.Snapshot, []step{c.drawRead()}))
+			c.expect(c.read(ctx, c.db.Snapshot, []step{c.drawRead()}))
 		}
 	})
 }

@@ -13,6 +13,18 @@ type Dated struct {
 	objstore.Bucket
 	// Now is the store's clock.
 	Now func() time.Time
+	// Stamp, unless it is nil, is read instead for the time at which an object is written.
+	Stamp func() time.Time
+}
+
+type clockKey struct{}
+
+// lendClock has a Memory beneath stamp its objects by the store's clock, and report those stamps, as Last-Modified does.
+func (d Dated) lendClock(ctx context.Context) context.Context {
+	if d.Stamp != nil {
+		return context.WithValue(ctx, clockKey{}, d.Stamp)
+	}
+	return context.WithValue(ctx, clockKey{}, d.Now)
 }
 
 func (d Dated) date(ctx context.Context, err error) error {
@@ -24,12 +36,12 @@ func (d Dated) date(ctx context.Context, err error) error {
 
 // Create implements objstore.Bucket.
 func (d Dated) Create(ctx context.Context, name string, data []byte) error {
-	return d.date(ctx, d.Bucket.Create(ctx, name, data))
+	return d.date(ctx, d.Bucket.Create(d.lendClock(ctx), name, data))
 }
 
 // Get implements objstore.Bucket.
 func (d Dated) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
-	data, err := d.Bucket.Get(ctx, name, r)
+	data, err := d.Bucket.Get(d.lendClock(ctx), name, r)
 	return data, d.date(ctx, err)
 }
 

@@ -24,7 +24,7 @@ func (m *Memory) Create(ctx context.Context, name string, data []byte) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if !m.index.setIfAbsent(name, inMemory(data)) {
+	if !m.index.setIfAbsent(name, inMemory(ctx, data)) {
 		return objstore.ErrExists
 	}
 	return nil
@@ -36,12 +36,16 @@ func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	m.index.set(name, inMemory(data))
+	m.index.set(name, inMemory(ctx, data))
 	return nil
 }
 
-func inMemory(data []byte) indexed[[]byte] {
-	return indexed[[]byte]{bytes.Clone(data), int64(len(data)), time.Now().UnixNano()}
+func inMemory(ctx context.Context, data []byte) indexed[[]byte] {
+	now, dated := ctx.Value(clockKey{}).(func() time.Time)
+	if !dated {
+		now = time.Now
+	}
+	return indexed[[]byte]{bytes.Clone(data), int64(len(data)), now().UnixNano()}
 }
 
 // Get implements objstore.Bucket. A range is cut off at the object's end.
@@ -55,6 +59,9 @@ func (m *Memory) Get(ctx context.Context, name string, r objstore.Range) ([]byte
 	object, ok := m.index.get(name)
 	if !ok {
 		return nil, objstore.ErrNotFound
+	}
+	if ctx.Value(clockKey{}) != nil {
+		objstore.ReportModified(ctx, time.Unix(0, object.modified).Truncate(time.Second))
 	}
 	offset, length := clamp(r, object.bytes)
 	return append([]byte{}, object.contents[offset:offset+length]...), nil

@@ -18,5 +18,8 @@ func (d dateReporter) Do(req *http.Request) (*http.Response, error) {
 	if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
 		objstore.ReportDate(req.Context(), date)
 	}
+	if modified, err := http.ParseTime(resp.Header.Get("Last-Modified")); err == nil {
+		objstore.ReportModified(req.Context(), modified)
+	}
 	return resp, nil
 }

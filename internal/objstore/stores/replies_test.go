@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/objstore"
@@ -155,6 +156,21 @@ func TestRepliesTellTheStoresTime(t *testing.T) {
 			if try == 100 {
 				t.Fatalf("%s: the clock stays unchecked: %v", url, err)
 			}
+		}
+	}
+}
+
+func TestAReplyTellsWhenItsObjectWasWritten(t *testing.T) {
+	written := time.Date(2027, 1, 4, 9, 30, 0, 0, time.UTC)
+	for _, url := range []string{gs, azblob} {
+		b := mock(t, url, func(w http.ResponseWriter, _ *http.Request) {
+			maps.Copy(w.Header(), http.Header{"X-Goog-Generation": {"7"}, "X-Ms-Request-Id": {"1"}, "Content-Type": {"application/octet-stream"}})
+			w.Header().Set("Last-Modified", written.Format(http.TimeFormat))
+			w.Write([]byte("x"))
+		})
+		ctx, modified := objstore.AwaitingModified(t.Context())
+		if _, err := b.Get(ctx, "x", objstore.Range{}); err != nil || !modified().Time().Equal(written) {
+			t.Errorf("%s: it was written at %v, %v", url, modified(), err)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func change(ctx context.Context, cache *system.Cache, maxBytes int, granted stri
 		if err := edit(state, tables); err != nil {
 			return change, err
 		}
-		before, after := tables.finish(base.TimestampOf(cache.Now()))
+		before, after := tables.finish(base.TimestampOf(cache.Latest()))
 		if err := tables.checkLimits(before, after, maxBytes); err != nil {
 			return change, err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -43,4 +44,20 @@ func TestAGrantOfAnEarlierBuildCountsFromTheUpgrade(t *testing.T) {
 	if expect(system.NewAccounts(3, upgraded.AccountRows), hour(5), hour(4)) != identity {
 		t.Error("the account has a new identity, which would end its sessions")
 	}
+}
+
+// The machine may have been frozen for 30 s, and its commits go on. A grant must not open what was masked meanwhile.
+func TestAGrantIsNotDatedEarlyByAClockThatIsInDoubt(t *testing.T) {
+	onNode(t, func(n *node) {
+		checked, told := clock.NewChecked(clock.Runtime()), time.Now().Add(30*time.Second)
+		checked.Observe(time.Now(), checked.Now())
+		checked.Observe(told, checked.Now())
+		n.cache = system.NewCache(n, checked)
+		defer n.cache.Close()
+		n.run("create user ann; grant select on *.* to ann")
+		reader := n.accounts()
+		if since := HeldSince(reader, Find(reader, "ann", "%"), sql.PrivilegeType_Select, "shop", "items"); since == Never || since < base.TimestampOf(told) {
+			n.t.Errorf("a grant at %v dates from %v", told, since)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 // dropLimit is how long a drop is taken to have lasted if its end is never recorded. It
@@ -51,11 +52,14 @@ func (c *Cache) AwaitDrops(ctx context.Context, name string) error {
 	return c.Apply(ctx, Change{Await: true})
 }
 
+// Latest is Now for a date that must not be early, even if the node's clock is in doubt.
+func (c *Cache) Latest() time.Time { return clock.Latest(c.clock) }
+
 // endDrops records that drops have been heard everywhere. If it fails, their bounds stand.
 func (c *Cache) endDrops(ctx context.Context, dropped []Tombstone) {
 	ended := slices.Clone(dropped)
 	for i := range ended {
-		ended[i].Until = base.TimestampOf(c.clock.Wall())
+		ended[i].Until = base.TimestampOf(c.Latest())
 	}
 	c.Apply(ctx, Change{Exhume: dropped, Bury: ended})
 }

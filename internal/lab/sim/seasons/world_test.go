@@ -142,11 +142,20 @@ func (w *world) judge(what string, err error) {
 		w.fail("damage: %s: %v", what, err)
 	case outside:
 		w.fail("expired early: %s: %v", what, err)
+	case w.isFairDoubt(err):
+		w.count("moments in doubt", 1)
 	case errors.Is(err, errWrong):
 		w.fail("wrong state: %s: %v", what, err)
 	default:
 		w.fail("unexpected error: %s: %v", what, err)
 	}
+}
+
+// isFairDoubt reports whether err refuses a moment that is so near a commit that a machine's skew, rounded up, could part them.
+func (w *world) isFairDoubt(err error) bool {
+	d, doubted := errors.AsType[*history.DoubtError](err)
+	near := func(commit base.Timestamp) bool { return d.At.Time().Sub(commit.Time()).Abs() <= 2*maxSkew }
+	return doubted && w.storeTellsTime && d.At != d.Last && (near(d.Last) || near(d.Next))
 }
 
 // replaceIfFrozen returns the active machine, which is a new one if the last has

@@ -208,6 +208,9 @@ func (c *client) failed(err error) {
 	if fair, unless := judgeError(err, uploaders); !fair {
 		now := c.app.Record.Now()
 		text := fmt.Sprintf("at %.3fs, in %s: %v", now.Seconds(), c.app.Database, err)
+		if moment, doubted := record.DoubtedMoment(codeOf(err), err.Error()); doubted {
+			unless, now = record.AnyFault, time.UnixMicro(int64(moment)).Sub(c.app.Record.TimeOfDay(0))
+		}
 		c.app.Record.Add(record.Entry{Alarm: &record.Alarm{Rule: knownErrors, Text: text, Unless: unless, At: now}})
 	}
 	if codeOf(err) != codeConflict {

@@ -29,6 +29,20 @@ func (j *judge) slack(op *record.Op) time.Duration {
 	return rightClockSlack
 }
 
+// metDoubt is true of a restore that was refused for a moment which a fault can have put in doubt. A wrong clock
+// does so for as far as it was wrong, rounded up. Any other can hold a segment up, and end its owner.
+func (j *judge) metDoubt(op *record.Op) bool {
+	moment, doubted := record.DoubtedMoment(op.Code, op.Error)
+	at := j.sinceBegan(moment)
+	return doubted && (!j.OneClock || slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+		reach := 12 * time.Second // for which segments may have waited to be archived
+		if f.WrongClock {
+			reach = 130 * time.Second
+		}
+		return !f.Weather && at >= f.Start-reach && at <= f.End+reach
+	}))
+}
+
 // sinceBegan puts a time of day on the record's scale.
 func (j *judge) sinceBegan(s record.Stamp) time.Duration {
 	return time.UnixMicro(int64(s)).Sub(j.Began)

@@ -14,7 +14,7 @@ var fairCodes = []uint16{0, 1205, 1213, 50001, 50002, 50003, 50004}
 
 func (j *judge) checkErrors() {
 	for _, op := range j.each {
-		if !slices.Contains(fairCodes, op.Code) && !j.metCorruption(op) && !metLimitOnMoments(op) &&
+		if !slices.Contains(fairCodes, op.Code) && !j.metCorruption(op) && !metLimitOnMoments(op) && !j.metDoubt(op) &&
 			!(record.BlamesStop(op.Code, op.Error) && j.stopIsOverdue(op.End)) {
 			j.breach(knownErrors, "%s: %s", op, op.Error)
 		}

@@ -55,8 +55,7 @@ func (r *rarelyDated) List(ctx context.Context, prefix, after string, limit int)
 
 // The store answers every request in 50 ms throughout. One of its dates is 30 s ahead, which is also what a machine sees
 // after a freeze. Whatever follows, commits should be acknowledged again within minutes.
-func TestKnownBugCommitsGoOnAfterTheStoresDatesLeapAhead(t *testing.T) {
-	// Shows as: commits are still stopped after five minutes
+func TestCommitsGoOnAfterTheStoresDatesLeapAhead(t *testing.T) {
 	const leap = 30 * time.Second
 	for _, c := range []struct {
 		name string

@@ -1,0 +1,88 @@
+package db_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// The node hears one date after the freeze, which is too coarse to show it.
+func TestKnownBugAQuietNodeThatDiesLeavesADoubtAboutAShortFreeze(t *testing.T) {
+	// Shows as: the value is "thawed", and not "before"
+	withClocks(t, func(s timed) {
+		s.write("before")
+		during := s.freeze(700 * time.Millisecond)
+		s.write("thawed")
+		s.Abort()
+		s = s.successor(s.ID())
+		if _, err := s.restore(during); err == nil {
+			s.wantAsOf(during, "before")
+		}
+	})
+}
+
+func TestKnownBugAClockThatIsSetLeavesADoubtThoughTheStoreTellsNoTime(t *testing.T) {
+	// Shows as: the value is "after", and not "before"
+	synctest.Test(t, func(t *testing.T) {
+		s, bucket := timed{machine: clock.NewFaulty(clock.Runtime())}, simstore.NewMemory()
+		env := db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{Clock: s.machine}), Cache: dbtest.NewEnv(t, bucket).Cache})
+		s.source = &source{t: t, bucket: bucket, env: env, DB: dbtest.OpenIn(t, env, base.NewDatabaseID(), db.Options{})}
+		at := s.write("before") + 10_000_000
+		time.Sleep(20 * time.Second)
+		s.machine.Set(-15*time.Second, 0)
+		s.write("after")
+		s.machine.Set(0, 0)
+		if _, err := s.restore(at); err == nil {
+			s.wantAsOf(at, "before")
+		}
+	})
+}
+
+// Every clock is right. The store takes seconds to receive each request, and the owner dies before it is quick again.
+func TestKnownBugACrashBesideASlowStoreLeavesNoDoubt(t *testing.T) {
+	// Shows as: commit times ... are in doubt
+	withSlowStore(t, 1, func(s timed, store *simstore.Store) {
+		store.SetFaults(simstore.Faults{Latency: simstore.Fixed(6 * time.Second)})
+		var times []base.Timestamp
+		for range 10 {
+			times = append(times, s.write("slowly"))
+			s.Abort()
+			s = s.takeOver(s.ID())
+		}
+		store.SetFaults(simstore.Faults{})
+		for _, at := range times {
+			s.wantAsOf(at+1, "slowly")
+		}
+	})
+}
+
+func TestKnownBugCommitsGoOnAfterTheStoresDatesLeapByAnHour(t *testing.T) {
+	// Shows as: the time of day is in doubt
+	withClocks(t, func(s timed) {
+		s.write("before")
+		s.store.Set(time.Hour, 0)
+		s.writeFor(time.Minute)
+	})
+}
+
+// Nothing of a frozen node runs, so here the store's clock keeps the true time, and moves on in an instant.
+func TestKnownBugACommitAfterAFreezeHasTheTrueTime(t *testing.T) {
+	// Shows as: it is dated 30s early
+	withClocks(t, func(s timed) {
+		s.commitWithin(0)
+		s.store.Set(30*time.Second, 0)
+		began := s.store.Wall()
+		commit, err := s.Commit(s.t.Context(), kv.Batch{})
+		if early := began.Sub(commit.Time.Time()); err == nil && early > clock.MaxError {
+			s.t.Errorf("it is dated %v early", early)
+		}
+	})
+}
