@@ -1,6 +1,6 @@
 # A lease timed by a witness
 
-A machine that is frozen with its clocks stopped wakes believing in its lease, and [answers stale reads](bugs/a-frozen-machine-dated-commits-early.md). This is the design that is to end that. It has been model-checked, and [tried](#a-first-build), but is not in the program yet.
+A machine that is frozen with its clocks stopped woke believing in its lease, and [answered stale reads](bugs/a-frozen-machine-answered-stale-reads.md). This is the design that ended that.
 
 ## The rule
 
@@ -52,4 +52,37 @@ The mix was offered 5,000 transactions a second for 15 s, on eight cores, three 
 | after | 4,373-4,400 | 2.07-2.54 | 313-316 | 1,038-1,066 |
 | alone, either way, after | not finished in 90 s, where 40 had been enough | | | |
 
-Alone, each statement waits 50-200 ms for the store, with its transaction's locks held. Why the run then did not end was not traced. The next things to try are to ask once for a transaction, which is all that promise 12 needs, and to ask while the statement runs.
+Alone, each statement waits 50-200 ms for the store, with its transaction's locks held. We blamed the locks. The second build showed that opening the pool took most of that time: each connection prepares its statements one by one, and each of those waited too.
+
+## What was built
+
+`clock.Panel` puts the questions. A request waits for an answer once, and after that each check of a lease, of the cached accounts or of a replica's lease compares its start with `Horizon`, without waiting.
+Whatever confirms a lease without saying that it has waited, as a job, a backup or a replica's read index does, asks for itself.
+
+- **Two peers are read every 250 ms**, though only the first is asked. A new witness can time nothing that began before its first reading. Without a second, the death of the first would void the cached accounts, just when it may have taken the system database with it.
+- **A peer on the same machine is passed over.** Its reading of the time since boot falls between the asker's own two. A cluster on loopback is excepted.
+- **The store is asked** after 50 ms of silence from each peer, at most 20 times a second. Every reply's date can begin a timing. If it tells no date, or its dates go back, only a slot that is sent afterwards counts.
+- **Statements that arrive in one read of the socket** share a question, so a pipeline still shares its waits.
+- **Locks.** Once a witness has shown a freeze of over 2 s, the next statement of a holder confirms its locks' leases. In a cluster the holder of a named lock is disconnected, since a rival's claim may have come and gone.
+- **A `file://` store needs no witness**, as its successor would be on the same machine.
+
+### What it costs
+
+The mix was offered 5,000 transactions and 5,000 reads a second for 15 s, three times in turn with a27956d1. The cluster was the owner and a drained peer on loopback, on ten cores. Between zones, add their round trip to every statement.
+
+| case | commits a second | a cached read's median, ms | a transaction's median, and p99, ms | CPU for a commit, µs |
+|---|---|---|---|---|
+| cluster, defaults, before | 4,371-4,398 | 0.7-1.0 | 107, 297-306 | 1,044-1,077 |
+| after | 4,384-4,418 | 1.1-1.4 | 109-111, 298-312 | 1,149-1,171 |
+| cluster, `CALL`, before | 4,986-5,031 | 0.6-0.8 | 140-144, 172-181 | 781-806 |
+| after | 4,984-5,021 | 1.0 | 138-141, 161-168 | 898-900 |
+| alone, 2,000 connections, before | 4,392-4,428 | 0.7 | 105-106, 288-298 | 1,068-1,176 |
+| after, with too few connections to keep up | 3,661-3,801 | 2,847-3,234 | 2,968-3,326, 6,656-7,340 | 947-1,020 |
+
+### What it does not cover
+
+**With no peer, the later statements of an open transaction do not wait**, and nor does its `COMMIT`. They have a question asked, and go on. The first build made them wait, which holds every locked row for a trip to the store at each statement.
+Their rows are still right: the transaction began before the freeze, and comes before the successor's commits in the serial order, and a replaced owner commits nothing. But for one trip to the store after the thaw,
+such a transaction can use a privilege that was revoked meanwhile. That is [a known issue](../docs/known-issues.md).
+
+**A witness that was frozen at the same time** vouches wrongly, as does a store whose dates fall behind by just the length of the freeze. Only a slot for each request would need no clock.

@@ -14,7 +14,7 @@ A virtual machine was frozen with both of its clocks stopped. After the thaw the
 
 - It trusts [its cached accounts and names](a-thawed-node-trusted-its-cached-accounts.md) in the same way, for at most 30 s.
 
-**Stale reads have no cure while there is a lease.** A read that is answered from memory involves no message, so a node that would answer it without the freeze answers it after the freeze too.
+**We thought that stale reads had no cure while there is a lease**, and [were wrong](a-frozen-machine-answered-stale-reads.md). A read that is answered from memory involves no message, so a node that would answer it without the freeze answers it after the freeze too.
 Only a read that waits for the store is safe. A lease of 1 ns makes every read do that, and the thawed owner then finds that it has been replaced.
 But on the simulated store a cached read then takes 126 ms at the median, where it took no wait at all.
 

@@ -183,10 +183,13 @@ func (n *Network) heartbeat() byte {
 	return byte(n.Health(n.cfg.Self))
 }
 
+// beatEvery paces heartbeats and the pings of multiplexed connections. It has a bound, since a peer may be less patient than this node.
+func (n *Network) beatEvery() time.Duration { return min(n.pingEvery(), 200*time.Millisecond) }
+
 func (n *Network) sendHeartbeats(ctx context.Context, c *Conn) {
 	for c.Send(append(c.Frame(), n.heartbeat())) == nil {
 		select {
-		case <-time.After(n.cfg.FailureTimeout / heartbeatsPerFailureTimeout):
+		case <-time.After(n.beatEvery()):
 		case <-ctx.Done():
 			return
 		}

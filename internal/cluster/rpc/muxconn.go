@@ -36,7 +36,8 @@ const (
 	// A connection that brings nothing for this many failure timeouts is closed. It is less than
 	// Network.CutLimit, so the other end has given up too before this one frees its sessions' locks.
 	failureTimeoutsToHangUp = 3
-	pingsToHangUp           = failureTimeoutsToHangUp * heartbeatsPerFailureTimeout
+	// maxLag bounds the same for a stream that must be current, however patient the node. It is less than db.Grace.
+	maxLag = 4500 * time.Millisecond
 )
 
 var errHungUp = errors.New("the connection has closed")
@@ -48,8 +49,8 @@ type muxConn struct {
 	room       *semaphore.Weighted
 	largeBytes atomic.Int64
 	// quiet counts the pings sent since a piece last arrived.
-	pingEvery time.Duration
-	quiet     atomic.Int32
+	quiet               atomic.Int32
+	pingEvery, patience time.Duration
 
 	mu      sync.Mutex // also guards the streams' fields
 	streams map[uint64]*Stream
@@ -63,7 +64,7 @@ type muxConn struct {
 
 func (n *Network) newMuxConn(conn *Conn) *muxConn {
 	t := &muxConn{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
-	t.pingEvery = n.pingEvery()
+	t.pingEvery, t.patience = n.beatEvery(), failureTimeoutsToHangUp*n.cfg.FailureTimeout
 	return t
 }
 
@@ -268,7 +269,7 @@ func (t *muxConn) pingLoop() {
 	defer t.conn.Close()
 	ticker := time.NewTicker(t.pingEvery)
 	defer ticker.Stop()
-	for t.quiet.Add(1) <= pingsToHangUp {
+	for time.Duration(t.quiet.Add(1))*t.pingEvery <= t.patience {
 		select {
 		case <-ticker.C:
 		case <-t.conn.closed.Done():
@@ -290,7 +291,7 @@ func (t *muxConn) ping() {
 
 // endLaggingLocked ends the streams that must be current, if news of their end could be stuck behind other streams' data.
 func (t *muxConn) endLaggingLocked() {
-	if t.echoed == 0 || t.pinged-t.echoed <= pingsToHangUp {
+	if t.echoed == 0 || time.Duration(t.pinged-t.echoed)*t.pingEvery <= min(t.patience, maxLag) {
 		return
 	}
 	for _, s := range t.streams {

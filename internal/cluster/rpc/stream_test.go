@@ -203,3 +203,45 @@ func TestLargeFramesWaitOutsideTheQueue(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func listenPatiently(t *testing.T) (*rpc.Network, *rpctest.Wire) {
+	listener := rpctest.Listener(t)
+	wire := rpctest.NewWire(t, listener.Addr().String())
+	n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(wire.Address), Key: rpctest.Key(), FailureTimeout: time.Hour})
+	t.Cleanup(n.Close)
+	return n, wire
+}
+
+func TestAStreamThatMustBeCurrentEndsHoweverPatientTheNode(t *testing.T) {
+	t.Parallel()
+	a, _ := listenPatiently(t)
+	b, wire := listenPatiently(t)
+	b.HandleStreams("echo", echoFrames)
+	current, other := open(t, a, b, "echo"), open(t, a, b, "echo")
+	current.KeepCurrent(true)
+	wire.Cut()
+	select {
+	case <-current.Context().Done():
+	case <-time.After(time.Minute):
+		t.Error("it is still open")
+	}
+	wire.Repair()
+	if err := roundTrip(other, []byte("still here")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPatientNodeIsNotSilentToOneThatIsLessSo(t *testing.T) {
+	t.Parallel()
+	const patience = 3 * time.Second
+	near := rpctest.Listener(t)
+	a := rpc.Listen(near, rpc.Config{Self: rpc.NewID(near.Addr().String()), Key: rpctest.Key(), FailureTimeout: patience})
+	defer a.Close()
+	b, _ := listenPatiently(t)
+	awaitHealth(t, a, b.Self(), rpc.Alive)
+	for began := time.Now(); time.Since(began) < 2*patience; time.Sleep(100 * time.Microsecond) {
+		if health := a.Health(b.Self()); health != rpc.Alive {
+			t.Fatalf("the peer is %v", health)
+		}
+	}
+}

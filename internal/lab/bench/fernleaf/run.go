@@ -173,7 +173,7 @@ func (r *run) setHotRows(ctx context.Context, t *tenant) error {
 // connectAll opens the connections beforehand, as an application's pool would have.
 func (r *run) connectAll(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(64) // a login may wait for the store
+	group.SetLimit(8 * bulkWorkers) // on a node with no peer, each statement that is prepared waits for the store
 	for _, t := range r.tenants {
 		t.pool.closeIdle()
 		for range max(1, r.Connections/r.Databases) {
