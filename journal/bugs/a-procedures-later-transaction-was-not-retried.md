@@ -7,11 +7,15 @@ A procedure that commits in batches got 50002, part done, as soon as one of its 
 **Fix.** At the beginning of such a transaction the interpreter notes its place, its variables, its cursors and its results, and the session notes its own variables and warnings. After a conflict both go back there,
 and the transaction restarts with more locks, as any other does. Nothing has to come out the same, since the client sees no result until the `CALL` ends.
 
-**What still gets 50002.** A transaction that has used a named lock, or has set a global variable or `sql_mode`, and one that has outlasted the procedure or handler in which it first used the database.
-The code cannot be 1213, which promises that nothing was committed, and on which clients repeat the whole `CALL`.
+**A second fix.** A review found that one point, for one transaction, was too few. A transaction got 50002 if it had a consistent snapshot, had taken and released a named lock, or had outlasted the procedure or handler that began it.
+Now each running body keeps a point, marked between transactions too, and a point holds until something irreversible happens. One function records that, and drops them all. The release of a named lock drops only the points
+since its grant. A conflict passes outward to the first body that still has one. Work that must queue again for a named lock does so in a new transaction, with no row locks, so it brings nobody into a deadlock.
 
-**Test.** `TestAProceduresTransactionIsRetriedAfterAnEarlierCommit` in `session`, and a deadlock in `replay.txt`.
+**Test.** `TestAProceduresTransactionIsRetriedAfterAnEarlierCommit` and `TestAProcedureNeverGoesBackPastACommit` in `session`, and scenarios in `replay.txt`.
 
-**A transaction that the procedure leaves open for its client** is still not replayed, and gets 1213 at a conflict. That is safe to retry, and we found no small way to avoid it. A replay runs whole statements, but this transaction
-begins in the middle of one. To run the whole `CALL` again would repeat whatever it committed first, and its `START TRANSACTION` would end the very transaction that is being replayed, with its log and its locks.
-To run only the rest would need the interpreter's state to outlive the `CALL`, with the privileges and settings of each routine on its stack.
+**Cost.** A procedure copies its variables after each of its commits.
+
+**What still gets 50002.** The code cannot be 1213, which promises that nothing was committed, and on which clients repeat the whole `CALL`. No fix was built for these two:
+
+- A transaction that has released a named lock from before the last commit. To run it again would read without that lock. To put off the release until the transaction ends would make deadlocks that the application does not have.
+- One that has outlasted a routine which committed and then began it. That needs the interpreter to enter a routine that has returned, with its privileges and settings.

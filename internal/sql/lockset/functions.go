@@ -241,7 +241,7 @@ func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, args arguments)
 		return int8(0), nil
 	}
 	recent := l.lastGrant(own)
-	if err := l.prepareRelease(ctx, name, recent >= 0 && l.granted[recent].at >= l.cfg.Host.RetryPoint()); err != nil {
+	if err := l.prepareRelease(ctx, name, recent >= 0 && l.cfg.Host.Releasing(l.granted[recent].at)); err != nil {
 		return nil, err
 	} else if recent >= 0 {
 		l.granted = slices.Delete(l.granted, recent, recent+1)

@@ -66,8 +66,9 @@ type Host interface {
 	Prepare(undoable bool) (undo func(), _ error)
 	// SeeLastHolder follows a grant. The whole statement, and the rest of the transaction, reads what the last holder wrote, or fails.
 	SeeLastHolder(txn.Guards) error
-	// RetryPoint returns the latest point from which the statement might run again.
-	RetryPoint() Mark
+	// Releasing comes before the release of a grant. No work that began under that lock may run again.
+	// It reports whether the running statement began before the grant, and so still can.
+	Releasing(granted Mark) (undoable bool)
 	// Main returns the transaction on the database whose rows are in use, and that database, or nils.
 	Main() (*txn.Txn, *storage.Database)
 }

@@ -50,7 +50,7 @@ type Host interface {
 	Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in Variables) error
 	// CleanUp is offered the handler of an error that has ended the transaction. The call fails whatever that does.
 	CleanUp(failure error, handler func())
-	// NewTransaction returns nil unless the next statement may be the first of a transaction that only the procedure can run again.
+	// NewTransaction returns nil unless the next statement may begin or be the first of a transaction that only the procedure can run again.
 	NewTransaction(ctx *sql.Context) Transaction
 	// ClearWarnings begins a step, which can still read how many the last one left.
 	ClearWarnings()

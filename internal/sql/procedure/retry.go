@@ -7,14 +7,15 @@ import (
 )
 
 // A CALL that has committed cannot start over. If a later transaction of its procedure loses a conflict, the interpreter
-// goes back to the statement at which that transaction began, and puts the variables and cursors back as they were.
+// goes back to the statement at which that transaction began, and puts the variables and cursors back as they were. If that was in a
+// procedure or a handler that has returned, the error passes to its caller, which goes back to an earlier point of its own.
 // Nobody has seen what the transaction did, since a procedure's results are sent only when it ends.
 
 // A Transaction is one that a procedure has begun, and can run again.
 type Transaction interface {
 	// Retry reports whether the transaction has lost a conflict, and the host has put itself back to the beginning.
 	Retry() bool
-	// Forget says that the procedure or handler in which the transaction began has returned.
+	// Forget says that the procedure or handler has returned, or has marked a later point.
 	Forget()
 }
 
@@ -71,6 +72,8 @@ func (c *call) markRetryPoint(at place) {
 	tx := c.host.NewTransaction(c.ctx)
 	if tx == nil {
 		return
+	} else if c.retry != nil {
+		c.retry.Forget()
 	}
 	p := &retryPoint{Transaction: tx, path: slices.Clone(c.path), result: c.result, variables: map[*Variable]Variable{}}
 	for s := at.scope; s != nil; s = s.outer {

@@ -48,7 +48,8 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output.B
 	case req.Describe:
 		return nil
 	}
-	a.run.Add(rerun.Irreversible | rerun.TookEffect)
+	a.run.addIrreversible()
+	a.run.Add(rerun.TookEffect)
 	own, reader := a.access.Actor(), a.engine.grants.Reader()
 	roles := account.Roles(reader, own.User, own.Host)
 	return account.Execute(ctx, a.engine.system, st, account.Actor{

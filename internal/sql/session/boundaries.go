@@ -90,7 +90,9 @@ func (b *boundaries) finish(ctx context.Context, event txnmode.Event) error {
 		b.tx.savepoints = nil
 		return nil
 	case b.run.midStatement():
-		b.run.AddIf(b.tx.mode == txnmode.ReadLocks, rerun.Irreversible)
+		if b.tx.mode == txnmode.ReadLocks {
+			b.run.addIrreversible()
+		}
 		return b.cross(ctx, action == txnmode.CommitOpen)
 	case action == txnmode.RollBackOpen:
 		return b.retrier.rollback(ctx)
@@ -101,9 +103,16 @@ func (b *boundaries) finish(ctx context.Context, event txnmode.Event) error {
 }
 
 func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
+	if b.run.reopens(begin) {
+		b.tx.savepoints = nil
+		return nil
+	}
 	readOnly, level := b.tx.inherited()
+	opens := b.run.opening == mayOpen && b.run.depth > 0 && !begin.Snapshot && !b.tx.begun() && !b.run.Has(rerun.ReadCatalog)
 	if err := b.finish(ctx, txnmode.Begin); err != nil {
 		return err
+	} else if opens {
+		b.run.opening, b.run.request.opener = opened, begin
 	}
 	b.releaseTables()
 	b.tx.next.readCommitted = level
@@ -124,7 +133,9 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 
 // releaseTables ends LOCK TABLES ... WRITE, as beginning a transaction does.
 func (b *boundaries) releaseTables() {
-	b.run.AddIf(b.run.midStatement() && b.locks.HoldsTables(), rerun.Irreversible)
+	if b.run.midStatement() && b.locks.HoldsTables() {
+		b.run.addIrreversible()
+	}
 	b.locks.ReleaseTables()
 }
 
@@ -144,6 +155,7 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 	}
 	b.tx.main.keepsSnapshot = true
 	_, err = d.SchemaVersion(ctx)
+	b.run.tookSnapshot = err == nil
 	return err
 }
 
@@ -191,8 +203,11 @@ func (b *boundaries) cross(ctx context.Context, keep bool) (err error) {
 		return run.fail(err)
 	}
 	// The statement can still start over if nothing has been kept or lost for good.
-	run.AddIf(len(tx.log.requests) > 0 || tx.log.lost, rerun.Irreversible)
+	if len(tx.log.requests) > 0 || tx.log.lost {
+		run.addIrreversible()
+	}
 	run.Add(rerun.Crossed)
+	run.opening = cannotOpen
 	tx.abort()
 	if err == nil && (wrote || run.depth == 0) { // a SET that fails must do so while it can be undone
 		err = tx.awaitPending()

@@ -169,10 +169,16 @@ func TestAProceduresTransactionIsRetriedAfterAnEarlierCommit(t *testing.T) {
 		"with autocommit off": "set autocommit = 0; " + first + "commit; while tries = 0 do " + work + "commit; end while; ",
 		"chained":             first + "commit and chain; if true then " + work + "end if; commit; ",
 		"under a named lock":  "set @ignored = get_lock('a', 0); " + first + "start transaction; " + work + "commit; ",
+		"with a snapshot":     first + "start transaction with consistent snapshot; " + work + "commit; ",
+		"begun by a callee":   first + "call opens(); " + work + "commit; ",
+		"begun by a handler":  first + "begin declare continue handler for 1062 call opens(); " + first + "end; " + work + "commit; ",
+		"around a named lock": first + "start transaction; do get_lock('a', 0); " + work + "do release_lock('a'); commit; ",
+		"past a named lock":   first + "do get_lock('a', 0); call opens(); set @handled = nullif(release_lock('a'), 1); " + work + "commit; ",
 		"in a handler":        first + "begin declare continue handler for 1062 begin start transaction; " + work + "commit; end; " + first + "end; ",
 	} {
 		runWithSlowLog(t, name, func(l *slowLog) {
-			s := l.connect("use d", "set @runs = 0", "create procedure p() begin "+declare+body+report+"end")
+			s := l.connect("use d", "set @runs = 0", "create procedure opens() begin start transaction; do (select count(*) from child); end",
+				"create procedure p() begin "+declare+body+report+"end")
 			reply := l.start(s, "call p()")
 			time.Sleep(time.Second / 2)
 			l.must(l.connect("use d"), "update t set n = 5 where id = 1")
@@ -182,6 +188,22 @@ func TestAProceduresTransactionIsRetriedAfterAnEarlierCommit(t *testing.T) {
 			l.expect(s, "select n, @runs, @locals, @handled, (select count(*) from child) from t where id = 2", "[[15 1 11 <nil> 1]]")
 		})
 	}
+}
+
+// The callee's point is gone when the conflict comes, and its caller's is from before a commit.
+func TestAProcedureNeverGoesBackPastACommit(t *testing.T) {
+	withSlowLog(t, func(l *slowLog) {
+		s := l.connect("use d", `create procedure opens(out x int) begin update t set n = n + 1 where id = 2;
+			start transaction; select n into x from t where id = 1; end`, `create procedure p() begin declare x int;
+			insert into child values (1, null); call opens(x); do sleep(1); insert into child values (x + 2, null); commit; end`)
+		reply := l.start(s, "call p()")
+		time.Sleep(time.Second / 2)
+		l.must(l.connect("use d"), "update t set n = 5 where id = 1")
+		if got := <-reply; got != "error 50002" {
+			l.Errorf("got %s", got)
+		}
+		l.expect(s, "select n, (select count(*) from child) from t where id = 2", "[[1 1]]")
+	})
 }
 
 // The procedure's second transaction reads row 1 and then takes 2 s. An impatient writer changes that row all the time.

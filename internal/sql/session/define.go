@@ -148,7 +148,9 @@ func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 		return err
 	}
 	err := h.engine.catalog.Drop(ctx, name)
-	h.run.AddIf(!sql.ErrDatabaseNotFound.Is(err), rerun.Irreversible)
+	if !sql.ErrDatabaseNotFound.Is(err) {
+		h.run.addIrreversible()
+	}
 	h.run.AddIf(err == nil, rerun.TookEffect)
 	if err == nil && system.SameName(h.state.GetCurrentDatabase(), name) {
 		h.state.SetCurrentDatabase("")

@@ -88,7 +88,7 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.beginExecution(req, planning, s.run.Effects&rerun.CommittedFirst)
 	out := &s.out
-	*out = output.NewBuffer(s.memory.Account, output.Options{Stream: stream, Sender: s.tx, WireOnly: stream != nil, Hashed: s.tx.mode.Open() && !s.tx.log.lost})
+	*out = output.NewBuffer(s.memory.Account, output.Options{Stream: stream, Sender: s.tx, WireOnly: stream != nil, Hashed: (s.tx.mode.Open() || req.Statement.Is(parse.Calls)) && !s.tx.log.lost})
 	if err := s.awaitTurn(ctx, req); err != nil {
 		return nil, err
 	}

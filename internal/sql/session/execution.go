@@ -32,7 +32,10 @@ type execution struct {
 
 	signalled procedure.Signalled
 	functions []*calledFunction
-	retry     *procedureRetry // may be nil, or of an earlier transaction
+	retries   []*procedureRetry // those that can still be returned to, the oldest first; at most one for each running body
+
+	tookSnapshot bool // and its transaction has done nothing else
+	opening      opening
 
 	standIns map[string]*storage.Database // by folded name
 	listed   map[*storage.Database]bool   // those on this node that it has read for information_schema
@@ -99,6 +102,21 @@ func (e *execution) noteListed(d *storage.Database) {
 	e.listed[d] = true
 }
 
+// noteUse comes before the execution uses a database.
+func (e *execution) noteUse(ofRows bool) {
+	e.Add(rerun.Touched)
+	e.tookSnapshot = false
+	if ofRows && e.opening == mayOpen {
+		e.opening = cannotOpen
+	}
+}
+
+// addIrreversible says that the execution has done what no rollback can reach.
+func (e *execution) addIrreversible() {
+	e.Add(rerun.Irreversible)
+	e.retries = nil
+}
+
 // fail returns err, which then ends the statement whatever a handler or go-mysql-server makes of it. It may be nil.
 func (e *execution) fail(err error) error {
 	if err != nil {
@@ -125,6 +143,8 @@ func (e *execution) stepTime(now time.Time, logged bool) time.Time {
 	case e.replaying, !logged:
 	case len(req.times) < maxStepTimes:
 		req.times = append(req.times, now.UnixNano())
+	case e.Has(rerun.Crossed):
+		e.opening = cannotOpen
 	default:
 		e.Add(rerun.Unrepeatable)
 	}

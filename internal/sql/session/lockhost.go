@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -56,14 +57,10 @@ func (l *lockHost) SeeLastHolder(granted txn.Guards) error {
 	return cmp.Or(l.tx.seeLastHolder(), l.tx.readTooEarly(granted))
 }
 
-func (l *lockHost) RetryPoint() (latest lockset.Mark) {
-	if p := l.retrier.innermost; p != nil {
-		latest = p.grants
-	}
-	if l.run.retry.current() {
-		latest = max(latest, l.run.retry.grants)
-	}
-	return latest
+func (l *lockHost) Releasing(granted lockset.Mark) (undoable bool) {
+	l.run.retries = slices.DeleteFunc(l.run.retries, func(r *procedureRetry) bool { return r.grants > granted })
+	p := l.retrier.innermost
+	return p == nil || p.grants <= granted
 }
 
 func (l *lockHost) Main() (*txn.Txn, *storage.Database) {

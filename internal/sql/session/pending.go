@@ -24,7 +24,8 @@ func (tx *txnManager) submit() error {
 	earlier := tx.pending.Commits()
 	err := tx.commitWith(&tx.pending)
 	if tx.pending.Commits() > earlier {
-		tx.run.Add(rerun.Irreversible | rerun.Committed)
+		tx.run.addIrreversible()
+		tx.run.Add(rerun.Committed)
 	}
 	return err
 }

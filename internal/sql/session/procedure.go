@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -255,7 +256,7 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 		}
 		if !h.run.enclosed {
 			ctx = ctx.WithContext(ctx.Context)
-			ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mode.Open() && !h.tx.log.lost && !h.run.Has(rerun.Crossed)))
+			ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mayBeLogged()))
 		}
 		return step(ctx)
 	})
@@ -328,12 +329,14 @@ func (h *routineHost) CleanUp(failure error, handler func()) {
 		return
 	}
 	// A replay of earlier statements may fail, and it would then be too late for the handler.
-	if r := h.boundaries.retrier; run.retry.cures(run.fatal) || len(h.tx.log.requests) == 0 && r.cures(&r.atStatement, failure) {
+	retries := slices.ContainsFunc(run.retries, func(r *procedureRetry) bool { return r.cures(run.fatal) })
+	if r := h.boundaries.retrier; retries || len(h.tx.log.requests) == 0 && r.cures(&r.atStatement, failure) {
 		return
 	}
 	h.tx.abort()
 	run.fatal = nil
-	run.Add(rerun.Crossed | rerun.Irreversible)
+	run.Add(rerun.Crossed)
+	run.addIrreversible()
 	handler()
 	if !sqlerr.UnknownOutcome.Is(run.fatal) {
 		run.fail(failure)
@@ -464,8 +467,11 @@ func (h *routineHost) allowDynamicSQL(st *parse.Statement) error {
 	case executes && !h.run.replaying:
 		// No log has the client's PREPAREs, so a replay could find another statement under the name.
 		h.run.Add(rerun.Unrepeatable)
-	case h.run.retry.current(): // the CALL is past replaying already
-		h.run.retry.keepPrepared(h.vars)
+	case len(h.run.retries) > 0: // the CALL is past replaying already
+		h.boundaries.retrier.atStatement.keepPrepared(h.vars)
+		for _, retry := range h.run.retries {
+			retry.keepPrepared(h.vars)
+		}
 	default:
 		return h.tx.forbidReplay()
 	}

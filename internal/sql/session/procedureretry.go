@@ -12,44 +12,43 @@ import (
 	"github.com/varvedb/varve/internal/sql/variable"
 )
 
-// procedureRetry is the beginning of a procedure's own transaction, in a CALL that can no longer start over. It implements
-// procedure.Transaction, as only the interpreter can go back there. Whatever it cannot put back must clear execution.retry, as forbidReplay does.
+// procedureRetry is a point at which a procedure's transaction had done nothing yet, in a CALL that can no longer start over. It implements
+// procedure.Transaction, as only the interpreter can go back there. Whatever it cannot put back must call execution.addIrreversible.
 type procedureRetry struct {
 	retryPoint
 	retrier *retrier
 	ctx     context.Context
-	ended   int // identifies the transaction: see txnManager.ended
 
 	signalled      procedure.Signalled
 	restoreRoutine func() // puts back the procedure's own sql_mode and collation
 }
 
-// NewTransaction implements procedure.Host.
+// NewTransaction implements procedure.Host. Between transactions any one point will do. It serves
+// a transaction that outlasts the procedure or handler that begins it, or that releases a named lock taken since.
 func (h *routineHost) NewTransaction(ctx *sql.Context) procedure.Transaction {
 	run, tx := h.run, h.tx
-	own := run.Has(rerun.Crossed) && !run.enclosed && (tx.mode.Open() || !h.vars.Autocommit)
-	if !own || !run.Has(rerun.Irreversible|rerun.UsedLocks) || run.retry.current() {
+	used := tx.main != nil && !run.tookSnapshot
+	run.tookSnapshot = false // what follows may rely on the snapshot's time
+	if used || !run.Has(rerun.Crossed) || run.enclosed || !run.Has(rerun.Irreversible|rerun.UsedLocks) {
+		return nil
+	} else if n := len(run.retries); n > 0 && (run.retries[n-1].ended == tx.ended || !tx.mode.Open() && h.vars.Autocommit) {
 		return nil
 	}
 	// A restart forgets all that the transaction has read, so the retry must read all of it again.
-	if tx.main != nil || len(tx.savepoints) > 0 || slices.ContainsFunc(tx.auxiliary, func(t *dbTxn) bool { return t.described }) {
+	if len(tx.savepoints) > 0 || slices.ContainsFunc(tx.auxiliary, func(t *dbTxn) bool { return t.described }) {
 		return nil
 	}
-	run.retry = &procedureRetry{
-		retryPoint: retryPoint{savedState: tx.save(), scope: ofProcedure, grants: h.boundaries.locks.Grants()}, retrier: h.boundaries.retrier, ctx: ctx, ended: tx.ended,
+	retry := &procedureRetry{
+		retryPoint: retryPoint{savedState: tx.save(), scope: ofProcedure, grants: h.boundaries.locks.Grants(), ended: tx.ended}, retrier: h.boundaries.retrier, ctx: ctx,
 		signalled: run.signalled, restoreRoutine: h.vars.MarkRoutine(),
 	}
-	return run.retry
+	run.retries = append(run.retries, retry)
+	return retry
 }
 
-// current reports whether r, which may be nil, is the beginning of the present transaction.
-func (r *procedureRetry) current() bool {
-	return r != nil && r == r.retrier.run.retry && r.ended == r.retrier.tx.ended
-}
-
-// cures reports whether Retry will follow a failure.
+// cures reports whether Retry will follow a failure. A statement that is its own transaction has had its tries.
 func (r *procedureRetry) cures(failure error) bool {
-	return r.current() && r.retrier.cures(&r.retryPoint, failure)
+	return slices.Contains(r.retrier.run.retries, r) && r.retrier.tx.mode.Open() && r.retrier.cures(&r.retryPoint, failure)
 }
 
 // keepPrepared comes before PREPARE or DEALLOCATE.
@@ -72,7 +71,6 @@ func (r *procedureRetry) Retry() bool {
 
 // Forget implements procedure.Transaction.
 func (r *procedureRetry) Forget() {
-	if r.current() {
-		r.retrier.run.retry = nil
-	}
+	run := r.retrier.run
+	run.retries = slices.DeleteFunc(run.retries, func(other *procedureRetry) bool { return other == r })
 }

@@ -34,7 +34,7 @@ func (r *retrier) record(req *request, out *output.Buffer, err error) {
 	switch {
 	case log.lost:
 		return
-	case r.run.Has(rerun.Irreversible | rerun.UsedLocks | rerun.Unrepeatable | rerun.Crossed), err != nil && r.run.Has(rerun.Streamed):
+	case r.run.Has(rerun.Irreversible | rerun.UsedLocks | rerun.Unrepeatable), r.run.Has(rerun.Crossed) && r.run.opening != opened, err != nil && r.run.Has(rerun.Streamed):
 		log.forget(budget)
 		return
 	case r.isHarmless(req, err):
@@ -42,6 +42,11 @@ func (r *retrier) record(req *request, out *output.Buffer, err error) {
 	case err != nil && isTransient(err): // a replay would not stop where it did
 		log.forget(budget)
 		return
+	}
+	if r.run.opening != opened {
+		req.opener = nil // of an earlier run
+	} else {
+		log.startFrom(r.atStatement.variables)
 	}
 	log.bytes += req.bytes()
 	if more := log.bytes - freeReplayBytes - log.reserved; more > 0 {
@@ -125,6 +130,8 @@ func (r *retrier) replayOne(ctx context.Context, req *request) error {
 	switch {
 	case sqlerr.EndsTransaction(err):
 		return err
+	case req.opener != nil && r.run.opening != opened:
+		return errDiverged
 	case r.digestOf(&out, err) == req.digest:
 		if unnoted := r.tx.noteSchemas(err); unnoted != nil {
 			return r.tx.unanswerable(unnoted)

@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqltest"
 )
+
+var replaySeeds = flag.Uint64("replay-seeds", 200, "how many transactions to generate")
 
 // Each routine takes another path once the flag is up. The row of busy is always locked.
 var replaySchema = []string{
@@ -33,6 +36,7 @@ var replaySchema = []string{
 		declare exit handler for 3572 begin rollback to s; if forget then release savepoint s; end if; resignal; end;
 		do (select id from busy where id = 1 for update nowait);
 	end`,
+	"create procedure opens() begin set @a = coalesce(@a, 0) + 10; start transaction; insert into done values (concat('opened ', up())); end",
 	"create procedure write_then_timeout() begin insert into done values ('kept'); do (select id from busy where id = 1 for update nowait); end",
 }
 
@@ -89,8 +93,12 @@ func TestGeneratedTransactionsAreReplayedExactly(t *testing.T) {
 	runnerOn(t, other)(replaySchema...)
 	runnerOn(t, rootSession(t, e))("use d", "begin", "select * from busy for update")
 	var replayed, refused int
-	for seed := range uint64(200) {
+	for i := range 2 * *replaySeeds {
+		seed := i / 2
 		queries := generateTransaction(rand.New(rand.NewPCG(seed, 0)))
+		if i%2 == 1 { // a procedure begins the same transaction
+			queries[0], queries[1] = strings.Replace(queries[0], "begin", "do 0", 1), "call opens()"
+		}
 		want := runRaisingFlag(t, e, other, queries, 0)
 		for before := 2; before < len(queries); before++ {
 			got := runRaisingFlag(t, e, other, queries, before)

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/output"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -43,6 +44,7 @@ type request struct {
 	onePosition [1]positions
 	times       []int64 // for NOW() in each step of a procedure, in Unix nanoseconds
 
+	opener    *parse.Begin  // by which its procedure began the transaction, or nil: see opening.go
 	digest    output.Digest // of its reply
 	rehearsed rehearsal
 }

@@ -36,6 +36,7 @@ type retryPoint struct {
 	outer  *retryPoint
 	tries  int // that have failed
 	grants lockset.Mark
+	ended  int // identifies the transaction of an ofProcedure: see txnManager.ended
 
 	// These are for ofRequest.
 	bound      bool // the transaction had used a database
@@ -69,7 +70,7 @@ func (r *retrier) keepFirstValue(x variable.Name, old variable.Value) {
 	for p := r.innermost; p != nil; p = p.outer {
 		p.variables.keep(x, old)
 	}
-	if retry := r.run.retry; retry.current() {
+	for _, retry := range r.run.retries {
 		retry.variables.keep(x, old)
 	}
 	if r.tx.log.variables.keep(x, old) {
@@ -139,7 +140,7 @@ func (r *retrier) mustTell(from *retryPoint, conflict error) bool {
 		return true
 	case gaveWay && len(log.requests) > 0: // it has lost a FOR UPDATE lock, which it may be using as a mutex
 		return true
-	case r.locks.WouldWaitAgain(from.grants) && !errors.Is(cause, errMissedCommit):
+	case r.locks.WouldWaitAgain(from.grants) && !r.mayBeginAnew(from) && !errors.Is(cause, errMissedCommit):
 		return true
 	case main == nil:
 		return false
@@ -182,13 +183,23 @@ func (r *retrier) restart(ctx context.Context, from *retryPoint, conflict error)
 		main.Restart() // even if it is about to end, so that the scheduler learns of the conflict
 		main.origin, main.schemaChecked = main.Savepoint(), false
 	}
-	if crossed && from.scope == ofStatement { // the statement began this transaction, and will begin another
-		tx.callRestarts++
-		tx.abort()
-		tx.resume(from.tx)
-		return nil
+	waitsAgain := r.locks.WouldWaitAgain(from.grants)
+	if !r.mayBeginAnew(from) || from.scope == ofProcedure && from.ended == tx.ended && !waitsAgain {
+		return r.replay(ctx)
 	}
-	return r.replay(ctx)
+	tx.callRestarts++
+	if waitsAgain { // so it must hold no lock that its procedure has not asked for
+		tx.callRestarts = 0
+	}
+	tx.abort()
+	tx.resume(from.tx)
+	from.ended = tx.ended
+	return nil
+}
+
+// mayBeginAnew reports whether the work from a point can run in a new transaction, as no statement of the client's is in this one.
+func (r *retrier) mayBeginAnew(from *retryPoint) bool {
+	return r.run.Has(rerun.Crossed) && from.scope != ofStep
 }
 
 // startOver prepares a request whose transaction has been aborted to run again here, or returns the node to send it to.

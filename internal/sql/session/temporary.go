@@ -16,7 +16,7 @@ import (
 // does the same for the tables. Their uncommitted rows are in its transaction.
 
 func (tx *txnManager) onTemporary(d *storage.Database) (*txn.Txn, error) {
-	tx.run.Add(rerun.Touched)
+	tx.run.noteUse(true)
 	if tx.temporary == nil {
 		tx.temporary = temporary.NewWork(tx.onGrowth)
 	}

@@ -55,7 +55,7 @@ type txnManager struct {
 
 // on returns the transaction on a database, which becomes the main one if its rows are to be used.
 func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
-	tx.run.Add(rerun.Touched)
+	tx.run.noteUse(forRows)
 	tx.meter.noteUse(d)
 	for _, reader := range tx.pastReads {
 		if reader.Database == d {
@@ -332,7 +332,7 @@ func (tx *txnManager) prepareEffect(effect rerun.Effects) error {
 	}
 	tx.run.Add(effect)
 	if effect == rerun.Irreversible {
-		tx.run.retry = nil
+		tx.run.addIrreversible()
 	}
 	tx.waits.admission.Spare()
 	if tx.main != nil {
