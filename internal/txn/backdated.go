@@ -12,7 +12,7 @@ import (
 // without saying of which database. The times are by the monotonic clock. The zero Backdating reads the present.
 type Backdating struct {
 	At time.Time
-	// QuietSince, unless it is zero, says that At may be too late, and that the moment may have been before this. So no commit may lie between them.
+	// QuietSince, unless it is zero, says that any time after it may be too late. So no commit may lie between it and At.
 	QuietSince time.Time
 }
 

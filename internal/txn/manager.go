@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/spinlock"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/txn/contention"
@@ -45,7 +46,8 @@ type Manager struct {
 
 // NewManager returns the Manager for d. There must be only one.
 func NewManager(d *db.DB) *Manager {
-	age := time.Duration(base.TimestampOf(d.Wall())-d.Last().Time) * time.Microsecond
+	// The last commit may have been dated by another node's clock, and either clock may be wrong.
+	age := time.Duration(base.TimestampOf(d.Wall())-d.Last().Time)*time.Microsecond - 2*clock.MaxError
 	return (&Manager{source: d, db: d, inheritedAt: time.Now().Add(-max(age, 0))}).init()
 }
 

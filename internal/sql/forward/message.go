@@ -120,6 +120,8 @@ const (
 	Release
 	// Confirm waits for what the Withheld replies show, or rolls back the transaction. It has no State.
 	Confirm
+	// Ping does nothing, and precedes a State with MomentIsAge. It needs version.Release040.
+	Ping
 )
 
 // Request asks a remote session to do one thing.
@@ -375,7 +377,7 @@ func (r reader) request() (o Request, statement []byte) {
 		o.RowCount = new(int64(r.Uvarint()))
 	}
 	if flags.Has(hasOp) {
-		if o.Op = Op(r.Byte()); o.Op == Run || o.Op > Confirm {
+		if o.Op = Op(r.Byte()); o.Op == Run || o.Op > Ping {
 			r.Fail(fmt.Errorf("operation %d is unknown", o.Op))
 		}
 		return o, nil

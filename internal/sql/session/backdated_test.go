@@ -1,9 +1,13 @@
 package session_test
 
 import (
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
@@ -32,11 +36,10 @@ func TestAForwardedSnapshotOfNoDatabaseHasNothingFromAfterTheLock(t *testing.T) 
 	run("create database d", "use d", "create table t (n int)", "insert into t values (0)", "lock tables t read")
 	runnerOn(t, worker)("start transaction with consistent snapshot")
 	run("unlock tables", "update t set n = 1")
-	began := time.Now()
 	result, err := worker.Query("select n from d.t")
 	if err != nil && !sqlerr.NotCommitted.Is(err) {
 		t.Error(err)
-	} else if err == nil && firstRow(result) != "0" && time.Since(began) < time.Second { // which is all that is allowed for the message
+	} else if err == nil && firstRow(result) != "0" {
 		t.Error("it shows a commit from after the lock")
 	}
 }
@@ -51,4 +54,62 @@ func TestANamedLockBringsASnapshotOfNoDatabaseUpToDate(t *testing.T) {
 			l.Errorf("got %s", got)
 		}
 	})
+}
+
+// slowListener delays all that its connections receive and send.
+type slowListener struct {
+	net.Listener
+	delay atomic.Int64
+}
+
+type slowConn struct {
+	net.Conn
+	delay *atomic.Int64
+}
+
+func (l *slowListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return slowConn{c, &l.delay}, err
+}
+
+func (c slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	time.Sleep(time.Duration(c.delay.Load()))
+	return n, err
+}
+
+func (c slowConn) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(c.delay.Load()))
+	return c.Conn.Write(p)
+}
+
+func TestASnapshotOfNoDatabaseHasNoLaterCommitHoweverSlowTheLink(t *testing.T) {
+	const start = "start transaction with consistent snapshot"
+	for name, steps := range map[string]struct{ before, after []string }{
+		"with no link yet":       {[]string{start}, nil},
+		"asked for at the owner": {[]string{"select n from d.t", start}, []string{"use d"}},
+		"passed there and back":  {[]string{"select n from d.t", start}, []string{"set @a = 1", "select 1", "use d"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := &slowListener{Listener: rpctest.Listener(t)}
+			far := rpc.Listen(l, rpc.Config{Self: rpc.NewID(l.Addr().String()), Key: rpctest.Key(), FailureTimeout: time.Minute})
+			t.Cleanup(far.Close)
+			front, owner, _ := sqltest.NewEnginesBetween(t, simstore.NewMemory(), rpctest.Listen(t), far)
+			run := runnerOn(t, rootSession(t, owner))
+			run("create database d", "create table d.t (n int)", "insert into d.t values (0)")
+			for _, delay := range []time.Duration{0, 100 * time.Millisecond} {
+				worker := rootSession(t, front)
+				run("update d.t set n = 0")
+				runnerOn(t, worker)(steps.before...)
+				run("update d.t set n = 1")
+				l.delay.Store(int64(delay))
+				runnerOn(t, worker)(steps.after...)
+				result, err := worker.Query("select n from d.t")
+				if err != nil && !sqlerr.NotCommitted.Is(err) || err == nil && firstRow(result) != "0" {
+					t.Errorf("with a delay of %v, it shows the later commit, or got %v", delay, err)
+				}
+			}
+		})
+	}
 }

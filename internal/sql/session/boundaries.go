@@ -144,7 +144,7 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 	d, err := b.tx.open(ctx, b.snapshotDatabase())
 	if sql.ErrDatabaseNotFound.Is(err) {
 		if !b.dumping() { // whose moment is that of its first database
-			b.tx.askedAt = time.Now()
+			b.tx.asked.At = time.Now()
 		}
 		return nil
 	} else if err != nil {

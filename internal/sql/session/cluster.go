@@ -114,6 +114,7 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	if message.RowCount != nil {
 		s.GetLastQueryInfo().RowCount.Store(*message.RowCount)
 	}
+	asked := s.tx.asked.At
 	switch {
 	case errors.Is(err, workmem.ErrExhausted):
 		return forward.Reply{Declined: err}
@@ -123,11 +124,16 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 		if err = s.router.confirmWithheld(); err != nil {
 			s.tx.abort()
 		}
+	case message.Op == forward.Ping:
+		s.pingedAt = time.Now()
 	case message.Op == forward.Release:
 		s.locks.ReleaseTables()
 		s.locks.ReleaseNamed()
 	}
 	reply.State, reply.Progress = s.export(), req.Progress
+	if reply.State.Flags.Has(forward.MomentIsAge) && !s.tx.asked.At.Equal(asked) {
+		reply.State.Moment = justAsked
+	}
 	if elsewhere, moved := err.(*base.Elsewhere); moved {
 		reply.Elsewhere, reply.State.Flags = elsewhere, reply.State.Flags.With(forward.JustLeft, elsewhere.JustLeft)
 	} else if err != nil {

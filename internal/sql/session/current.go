@@ -2,7 +2,6 @@ package session
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
@@ -52,7 +51,7 @@ func (tx *txnManager) mayAwaitNamedLock(q *planner.Query) bool {
 // seeLastHolder follows the grant of a named lock, and a wait for LOCK TABLES. Package txn does the same for a row's lock.
 // From then on the transaction reads all that has been committed so far, or checkCurrent fails it.
 func (tx *txnManager) seeLastHolder() error {
-	tx.askedAt = time.Time{}
+	tx.asked = txn.Backdating{}
 	for t := range tx.all {
 		if err := t.ExpectCurrentFromNow(); err != nil {
 			return tx.run.fail(errMissedCommit)

@@ -32,6 +32,9 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	if (mayCommit || !r.inRemoteTransaction() && !remote.holdsLocks()) && remote.link.Broken() {
 		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
 	}
+	if err := r.pingBeforeAge(ctx); err != nil {
+		return nil, r.loseLink(err, rerun.Facts{})
+	}
 	s.process.SetRemoteInterrupt(remote.link.NextInterrupt())
 	defer s.process.SetRemoteInterrupt(nil)
 	if ctx.Err() != nil && req.Statement.Kind != parse.Control { // KILL found nothing to tell the other node of

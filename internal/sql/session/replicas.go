@@ -54,7 +54,7 @@ func (tx *txnManager) needsOneSnapshot() bool {
 	if !mode.Open() {
 		mode = txnmode.Default(tx.vars.Autocommit, tx.defaultReadOnly())
 	}
-	return !mode.Open() || mode.SaidReadOnly() && !tx.asksReadCommitted() && tx.askedAt.IsZero()
+	return !mode.Open() || mode.SaidReadOnly() && !tx.asksReadCommitted() && tx.asked.At.IsZero()
 }
 
 // aim marks a request if it should be. It then returns a replica of the current database, or "".

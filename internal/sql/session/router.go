@@ -63,6 +63,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 	if peers == nil || s.process.Forwarded {
 		return s.runHere(ctx, req, stream)
 	}
+	defer r.outlastSlack(s.tx.asked.At)
 	if r.remote.link != nil && r.runsLocally(req) {
 		bound, away := r.inRemoteTransaction(), s.tx.bare()
 		r.noteLocalChange()

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"time"
-
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
@@ -10,6 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // A statement that runs again must start from the same session. All that a statement can change there
@@ -66,16 +65,16 @@ type bareTransaction struct {
 
 	showedProvisional bool
 	moment            base.Timestamp
-	askedAt           time.Time
+	asked             txn.Backdating
 }
 
 func (tx *txnManager) bare() bareTransaction {
-	return bareTransaction{tx.mode, tx.next, tx.schemas, tx.savepoints, tx.showedProvisional, tx.moment, tx.askedAt}
+	return bareTransaction{tx.mode, tx.next, tx.schemas, tx.savepoints, tx.showedProvisional, tx.moment, tx.asked}
 }
 
 // resume follows abort. A replay would not set the savepoints again, so any of them disables replay.
 func (tx *txnManager) resume(b bareTransaction) {
-	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, schemasUnlogged: len(b.schemas) > 0, showedProvisional: b.showedProvisional, moment: b.moment, askedAt: b.askedAt}, b.next
+	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, schemasUnlogged: len(b.schemas) > 0, showedProvisional: b.showedProvisional, moment: b.moment, asked: b.asked}, b.next
 	for _, p := range b.savepoints {
 		tx.savepoints, tx.log.lost = append(tx.savepoints, &savepoint{name: p.name}), true
 	}

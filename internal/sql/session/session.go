@@ -107,6 +107,7 @@ type Session struct {
 	held     heldReplies
 
 	ranAsWrite bool
+	pingedAt   time.Time // by its client's node: see backdated.go
 }
 
 // core is what all of a session's parts share: who the client is, what it uses, and the request that is running.

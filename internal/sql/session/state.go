@@ -2,12 +2,10 @@ package session
 
 import (
 	"slices"
-	"time"
 
-	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/txnmode"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // export returns what another node needs in order to carry on the session.
@@ -23,8 +21,8 @@ func (s *Session) export() forward.State {
 		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
-	if !tx.askedAt.IsZero() && s.engine.system.Last().ClusterVersion() >= version.Release040 {
-		state.Flags, state.Moment = state.Flags|forward.MomentIsAge, base.Timestamp(time.Since(tx.askedAt).Microseconds())
+	if s.sendsAge() {
+		state.Flags, state.Moment = state.Flags|forward.MomentIsAge, ageOf(tx.asked)
 	}
 	state.SetGlobalLocks(s.locks.Global())
 	for i := 0; i < len(tx.savepoints) && tx.main == nil; i++ {
@@ -38,14 +36,15 @@ func (s *Session) export() forward.State {
 
 // adopt makes this session the same as one on another node. Its own transaction has not used a database.
 func (s *Session) adopt(state *forward.State) error {
+	moment, asked := state.Moment, txn.Backdating{}
+	if state.Flags.Has(forward.MomentIsAge) {
+		moment, asked = 0, s.backdatingFor(state.Moment)
+	}
 	s.tx.abort()
 	s.locks.KeepOnly(state.GlobalLocks)
 	has := state.Flags.Has
 	s.locks.Borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
-	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas, showedProvisional: has(forward.Provisional), moment: state.Moment}
-	if has(forward.MomentIsAge) {
-		bare.moment, bare.askedAt = 0, time.Now().Add(-time.Duration(state.Moment)*time.Microsecond)
-	}
+	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas, showedProvisional: has(forward.Provisional), moment: moment, asked: asked}
 	for _, name := range state.Savepoints {
 		bare.savepoints = append(bare.savepoints, &savepoint{name: name})
 	}

@@ -3,7 +3,6 @@ package session
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -28,8 +27,8 @@ type transaction struct {
 	withheld bool
 	// moment is the time of a dump's snapshot, unless main has that: see snapshotMoment.
 	moment base.Timestamp
-	// askedAt is when WITH CONSISTENT SNAPSHOT was said, if there was no database to take one of.
-	askedAt time.Time
+	// asked is when WITH CONSISTENT SNAPSHOT was said, if there was no database to take one of.
+	asked txn.Backdating
 
 	// main is on the one database that the transaction belongs to: the first whose rows it used.
 	// The planner and information_schema may also read the schemas of other databases. They do

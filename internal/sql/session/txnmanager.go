@@ -131,7 +131,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		Restarts:     restarts,
 		ReadOnly:     tx.mode.OnSnapshot(),
 		Dated:        tx.dumping() && tx.mode == txnmode.Snapshot,
-		Backdating:   tx.backdating(d),
+		Backdating:   tx.asked,
 		OneShot:      !tx.mode.Open(),
 		Wary:         tx.replayFailed,
 		Pipelined:    policy.Pipelined,
@@ -154,20 +154,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 
 		ImplicitLockBytes: tx.engine.workMemory.Bytes() / implicitLocksInWorkBytes,
 	})
-	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.askedAt.IsZero() && tx.mode.OnSnapshot(), tableReleases: d.TableLocks.Releases()}
-}
-
-// backdating allows for the message from the client's node, whose time on the way makes askedAt late. A tool that aligns
-// its connections' snapshots under LOCK TABLES unlocks at once, and must not be shown the commits that follow.
-func (tx *txnManager) backdating(d *storage.Database) (to txn.Backdating) {
-	const longestTransit = time.Second
-	to.At = tx.askedAt
-	if !to.At.IsZero() && tx.process.Forwarded {
-		if released := d.TableLocks.LastRelease(); to.At.Sub(released) < longestTransit {
-			to.QuietSince = released
-		}
-	}
-	return to
+	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.asked.At.IsZero() && tx.mode.OnSnapshot(), tableReleases: d.TableLocks.Releases()}
 }
 
 func (tx *txnManager) onlyReads() bool {

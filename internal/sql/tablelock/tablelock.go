@@ -104,7 +104,6 @@ type Manager struct {
 	locks    []*Lock                            // granted or waiting
 	waits    map[lock.Label]func() []lock.Label // by session, a function that lists the sessions in its way
 	releases atomic.Uint64                      // of granted locks
-	released time.Time                          // when the last of them was
 	changed  chan struct{}                      // closed when a waiter may be able to go on; nil if none waits
 }
 
@@ -208,7 +207,6 @@ func (l *Lock) Release() {
 	m.anyLocks.Store(len(m.locks) > 0)
 	if l.granted {
 		m.releases.Add(1)
-		m.released = time.Now()
 	}
 	m.wakeLocked()
 }
@@ -304,13 +302,6 @@ func (m *Manager) Finish(u *Uses) {
 // Releases counts the locks that have been given up. If it has changed since a snapshot was taken,
 // that snapshot may show the work of a lock's holder half done.
 func (m *Manager) Releases() uint64 { return m.releases.Load() }
-
-// LastRelease returns when a lock was last given up, or the zero time.
-func (m *Manager) LastRelease() time.Time {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.released
-}
 
 // Exclusion reports whether any table is locked for writing, and Releases at the same moment.
 func (m *Manager) Exclusion() (now bool, releases uint64) {
