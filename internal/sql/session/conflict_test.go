@@ -349,3 +349,28 @@ func TestAPollUnderReadCommittedIsToldWhyItFails(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// Whether the quotient needs rounding, and so gives a note, depends on the busy row.
+func TestARoundingNoteFailsNoTransactionAtACrowdedRow(t *testing.T) {
+	for _, rounds := range []string{"insert into prices select n / 4 from t where id = 1", "update t set mean = n / 4 where id = 1"} {
+		withSlowLog(t, func(l *slowLog) {
+			l.connect("use d", "create table prices (price decimal(9,1))", "alter table t add mean decimal(9,1)")
+			var clients sync.WaitGroup
+			for range 24 {
+				s := l.connect("use d", "set varve_shed_hot_rows = 0")
+				clients.Go(func() {
+					for range 10 {
+						for _, query := range []string{"begin", "update t set n = n + 1 where id = 1", rounds, "commit"} {
+							time.Sleep(5 * time.Millisecond)
+							if got := replyTo(s, query); strings.HasPrefix(got, "error") {
+								l.Errorf("%s: got %s", query, got)
+								return
+							}
+						}
+					}
+				})
+			}
+			clients.Wait()
+		})
+	}
+}

@@ -4,7 +4,11 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"github.com/varvedb/varve/internal/sql/output"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/txn"
@@ -26,7 +30,15 @@ var (
 	errDiverged = sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (a procedure would now do something else)")
 	// errMustQueue has a transaction that has skipped a crowded row's queue replayed now, as it soon cannot be.
 	errMustQueue = fmt.Errorf("%w: a transaction that cannot be replayed must hold its locks", txn.ErrConflict)
+	// errUnsettledNote does the same before a reply that a later replay would often change.
+	errUnsettledNote = fmt.Errorf("%w: a note about rounding depends on a crowded row", txn.ErrConflict)
 )
+
+// mustSettleNotes reports whether a statement that has run needs errUnsettledNote.
+func (tx *txnManager) mustSettleNotes(ctx *sql.Context, q *planner.Query) bool {
+	write, writes := q.Root.(*plan.Write)
+	return writes && tx.main != nil && tx.main.CountsOnReplay() && tx.replayable() && write.RoundsWhatItReads() && sessionOf(ctx).wantsNotes()
+}
 
 // record adds a statement that has run, and is about to be answered, to the replay log.
 func (r *retrier) record(req *request, out *output.Buffer, err error) {

@@ -83,6 +83,8 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output.Buffe
 	switch {
 	case err != nil:
 		return err
+	case r.tx.mustSettleNotes(ctx, q):
+		return r.run.fail(errUnsettledNote)
 	case selects != nil:
 		r.noteRows(-1, max(rows, env.FoundRows))
 	case len(q.Results) == 0:

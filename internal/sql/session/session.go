@@ -349,12 +349,14 @@ func (s *Session) admitCommit(req *request, err error) error {
 
 // Warn implements sql.Session.
 func (s *Session) Warn(w *sql.Warning) {
-	if w.Level == "Note" {
-		if wanted, _ := s.vars.GetSystem(s.template, "sql_notes"); wanted == int8(0) {
-			return
-		}
+	if w.Level != "Note" || s.wantsNotes() {
+		s.warnings.Add(w)
 	}
-	s.warnings.Add(w)
+}
+
+func (s *Session) wantsNotes() bool {
+	wanted, _ := s.vars.GetSystem(s.template, "sql_notes")
+	return wanted != int8(0)
 }
 
 // ReportedWarnings returns the count of warnings for a reply, which has 16 bits for it.
