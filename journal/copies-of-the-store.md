@@ -100,11 +100,36 @@ An empty store is refused too. To spare it, the keys would have to hold the stor
 The code shrank. No address is admitted on trust, so none has to be erased. There is one landmark, which nodes watch: with one for each address, an idle zone's was old, and let an old copy pass.
 **The price** is a new prefix after moving a bucket, or changing every node's endpoint at once. A rolling change needs none.
 
+## The bucket records its address
+
+All of the above needs etcd to remember, or a peer to answer. A drill with its own `--etcd-prefix`, an emptied etcd, or a node with no etcd served a copy at any address, and said nothing.
+So the bucket now lists the addresses by which it is served, in `system/address/`. A copy has the list too, and is at none of them. The first node to start on a bucket with no list makes one.
+
+The hard part is the fifth option's objection: one store has many addresses. A node that is not on the list adds itself after either of two proofs.
+
+| proof | serves |
+|---|---|
+| It is kin of a node that serves, or of a starting node whose address is listed. | a cluster, even with a private proxy on each machine |
+| It creates a new name by its own address, and loses that name through a listed endpoint. For a directory, both paths must lead to one inode. | a spare without etcd, a first node in another zone, a symbolic link |
+
+With neither, it looks again for 30 s, since a newer list may be hidden for that long. It then exits, and names `varve adopt`.
+
+| choice | why |
+|---|---|
+| A command, and no flag of `varve serve` | A flag would stay in the configuration, and be copied to the next drill. |
+| Adoption replaces the list, unless `--also` is given | After a move, the old bucket often becomes the new one's replica. It must not serve a node with the old configuration. So the lists are a chain, and not one object for each address. |
+| A contest through the other endpoint, and not a read | A read must be repeated while the store hides new objects, and replication could bring the object meanwhile. The contest leaves one probe in the original, which a later start deletes. |
+| The endpoint counts, even on loopback | Two stores often have one bucket's name. `varve dev` has a new port in each run, and adopts its own store. |
+| Only a listed endpoint for the same bucket and prefix is tried, never Amazon's default, and never without TLS if the node's own has it | The request is signed with the node's credentials. |
+| No gate on the cluster version | The check must precede the opening of the system database, which holds the version. 0.3.0 never looks under that prefix. |
+
+**The price** is a LIST and two GETs at each start, and `varve adopt` after a move. It is also needed if the only endpoint is replaced while no node runs, and the old one no longer answers.
+
 ## What remains
 
-A copy that is as new as the landmark, or that meets an empty etcd, [cannot be told from the original](what-a-node-cannot-know.md#a-copy-of-the-bucket-while-every-other-node-is-silent).
+A copy at the same address that is as new as the landmark, or that meets an empty etcd, [cannot be told from the original](what-a-node-cannot-know.md#a-copy-of-the-bucket-while-every-other-node-is-silent).
 
 A copy that is admitted while all the others are silent serves its own clients until one of them returns. What it commits meanwhile is in the store that it was given, as if it had no `--etcd`, and the original is untouched. If the others return as new processes, it is they that are refused.
 A replica that receives each object within the milliseconds of a contest passes for the original.
 
-The tests are in `internal/cluster/copy_test.go` and `internal/cluster/kin`.
+The tests are in `internal/cluster/copy_test.go`, `internal/cluster/address` and `internal/cluster/kin`.

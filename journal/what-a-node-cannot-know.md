@@ -64,5 +64,15 @@ Only a message before each answer cures this.
 | the new node sees | the same objects, the same etcd, and no peer | the same |
 | it must | acknowledge nothing | serve, by promises 1 and 43 |
 
-For a copy that is older, or has another address, etcd tells the runs apart, [and the node does not serve](copies-of-the-store.md#when-nobody-is-left-to-ask). If etcd has been emptied, B is a start from a backup after the loss of a region, with a new etcd.
+To wait for a peer, or to refuse, keeps B down until an operator acts. There is nobody to send a message to.
+
+A copy at another address [is refused by its own record](copies-of-the-store.md#the-bucket-records-its-address), and an older one [by etcd](copies-of-the-store.md#when-nobody-is-left-to-ask). Two more pairs remain, in which that evidence does not exist.
+
+| A | B, which must be served |
+|---|---|
+| An older copy has the usual address, and etcd is empty. | At the time of that copy, every machine was lost, and etcd too (promises 1 and 43). |
+| A bucket that only 0.3.0 has served is copied to another address, and etcd is empty. | The bucket was moved as the manual of 0.3.0 says, and is next served by this build (promise 51). |
+
+In the second pair a refusal is possible if the bucket had a cluster, whose claims hold a hash of an address. But that is one node's address, so it would also refuse an unmoved bucket to a node in another zone. The first start of this build ends the case.
+
 To close the last seconds, etcd would have to hear of each commit before its acknowledgement. Promise 44 has commits go on without etcd.

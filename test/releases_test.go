@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/lab/localcluster"
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -117,7 +118,9 @@ func writeReleaseBucket(t *testing.T) {
 	zipFolder(t, dir, filepath.Join("testdata", "releases", *writeRelease+".zip"))
 }
 
+// zipFolder leaves out a bucket's address, since every test that opens the bucket has it at a new one.
 func zipFolder(t *testing.T, dir, path string) {
+	must(t, os.RemoveAll(filepath.Join(dir, address.Prefix)))
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
 	must(t, err)
 	defer file.Close()

@@ -57,6 +57,8 @@ type Config struct {
 	Effort func() map[base.DatabaseID]time.Duration
 	// Renumbered hears that Number has changed.
 	Renumbered func()
+	// CheckAddress, unless it is nil, has the last word on whether the store is a copy. For vouched, see address.Applicant.
+	CheckAddress func(ctx context.Context, vouched func(context.Context, []string) bool) error
 }
 
 // DefaultFailureTimeout leaves a takeover, which waits out a lease of 2 s, time to end within 5 s.
@@ -146,7 +148,10 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	close(c.joined)
-	if err = c.checkAdmission(ctx); err == nil {
+	if err = c.checkAdmission(ctx); err == nil && cfg.CheckAddress != nil {
+		err = cmp.Or(cfg.CheckAddress(ctx, c.vouched), context.Cause(c.ousted))
+	}
+	if err == nil {
 		err = c.reserveNumber(ctx)
 	}
 	if err != nil {

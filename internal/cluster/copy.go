@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/kin"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/objstore"
 )
 
 // Two nodes work together only once package kin has proved that they have one store.
@@ -20,6 +21,7 @@ import (
 // A node with a copy should not serve by itself either. So a joining node waits until a serving node is its kin, or until
 // every other node is either its kin or excused by placement.Witness. Meanwhile it serves no client and takes no database.
 // If no serving node is its kin, etcd decides: the store must have an address that has served, and show the landmark.
+// Since etcd may be new or empty, the store's own record of its addresses must then agree: see package address.
 
 // These are in failure timeouts.
 const (
@@ -30,7 +32,7 @@ const (
 	landmarkLife = 4
 )
 
-const cureForCopy = "if the cluster's nodes are gone for good and this store is to replace theirs, use a new --etcd-prefix"
+const cureForCopy = `if the cluster's nodes are gone for good and this store is to replace theirs, run "varve adopt" and use a new --etcd-prefix`
 
 // needsNoProof lists the proof itself, and what it takes to relieve a node that has lost the store, and so can prove
 // nothing. These carry no data: at worst, a false answer closes a database or causes a takeover. Any node can tell the time.
@@ -158,4 +160,15 @@ func (c *Cluster) compareStores(ctx context.Context) (awaited string, _ error) {
 		awaited = "the store to show " + landmark
 	}
 	return awaited, ctx.Err()
+}
+
+// vouched reports whether some node is kin, and either serves or reaches the store by one of the addresses.
+func (c *Cluster) vouched(ctx context.Context, addresses []string) bool {
+	if c.kin.HasServed() {
+		return true
+	}
+	return slices.ContainsFunc(c.Directory.Witnesses(), func(w placement.Witness) bool {
+		recorded := slices.ContainsFunc(addresses, func(address string) bool { return objstore.HashOf(address) == w.StoreAddress })
+		return !w.Absent && (recorded || !w.Starting) && c.proveBriefly(ctx, w.ID) == nil
+	})
 }

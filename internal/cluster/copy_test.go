@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/cluster/directory"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
@@ -162,7 +163,7 @@ func (r *rig) end() {
 	eventually(r.t, "etcd has struck them off", func() bool { return len(r.inEtcd("/varve/nodes/")) == 0 })
 }
 
-func TestACopyReplacesAClusterThatHasEndedOnlyUnderANewPrefix(t *testing.T) {
+func TestACopyReplacesAClusterThatHasEndedOnlyOnceAdoptedUnderANewPrefix(t *testing.T) {
 	r := newRig(t, nil)
 	r.end()
 	copied := elsewhere{r.backup()}
@@ -170,7 +171,21 @@ func TestACopyReplacesAClusterThatHasEndedOnlyUnderANewPrefix(t *testing.T) {
 	if err := r.start("refused", "secret"); !errors.Is(err, cluster.ErrWrongStore) || !strings.Contains(err.Error(), "use a new --etcd-prefix") {
 		t.Fatalf("under the old prefix, its start gave %v", err)
 	}
-	r.edit = func(cfg *server.Config) { cfg.Bucket, cfg.Cluster.Etcd.Prefix = copied, "/restored" }
+	r.edit = func(cfg *server.Config) {
+		cfg.Bucket, cfg.Cluster.Etcd.Prefix, cfg.StartPatience = copied, "/restored", time.Second
+	}
+	outcomes := make(chan error)
+	for _, name := range []string{"y", "z"} { // neither may vouch for the other
+		go func() { outcomes <- r.start(name, "secret") }()
+	}
+	for range 2 {
+		if err := <-outcomes; !errors.Is(err, address.ErrMoved) {
+			t.Errorf("beside an empty etcd, its start gave %v", err)
+		}
+	}
+	if _, _, err := address.Adopt(t.Context(), copied, false); err != nil {
+		t.Fatal(err)
+	}
 	if err := r.start("restored", "secret"); err != nil {
 		t.Fatal(err)
 	}

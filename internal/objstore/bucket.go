@@ -74,14 +74,29 @@ type Bucket interface {
 // Addressed is a Bucket that can say where it is. One store may have many addresses.
 type Addressed interface{ Address() string }
 
-// AddressHash returns a hash of a Bucket's address. All that have no address have the same hash.
-func AddressHash(b Bucket) string {
-	var address string
+// AddressOf returns a Bucket's address, or "" if it has none.
+func AddressOf(b Bucket) string {
 	if a, ok := b.(Addressed); ok {
-		address = a.Address()
+		return a.Address()
 	}
+	return ""
+}
+
+// AddressHash returns a hash of a Bucket's address.
+func AddressHash(b Bucket) string { return HashOf(AddressOf(b)) }
+
+// HashOf returns the AddressHash of a Bucket at an address.
+func HashOf(address string) string {
 	sum := sha256.Sum256([]byte(address))
 	return hex.EncodeToString(sum[:12])
+}
+
+// Via returns the Bucket at an address, with b's settings and credentials, if that may be another way to b. Otherwise it returns nil.
+func Via(b Bucket, address string) Bucket {
+	if v, ok := b.(interface{ Via(string) Bucket }); ok {
+		return v.Via(address)
+	}
+	return nil
 }
 
 // Contains reports whether their addresses show that one Bucket is another, or a part of it.

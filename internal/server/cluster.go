@@ -85,7 +85,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID), self.StoreAddress)
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
 		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout, Effort: p.effort,
-		AlsoSecret: cfg.AlsoSecret, Renumbered: p.renumbered,
+		AlsoSecret: cfg.AlsoSecret, Renumbered: p.renumbered, CheckAddress: p.checkAddress,
 	})
 	if err == nil {
 		p.node, p.host, p.system = p.cluster.Node, p.cluster, p.cluster.System

@@ -285,6 +285,9 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	}
 	nodeCfg := hosting.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter}
 	if len(cfg.Cluster.Etcd.Endpoints) == 0 {
+		if err := p.checkAddress(ctx, nil); err != nil {
+			return err
+		}
 		p.standAlone(nodeCfg)
 	} else if err := p.joinCluster(ctx, nodeCfg); err != nil {
 		return err

@@ -112,6 +112,9 @@ func (p *Prover) BeginServing() {
 	}
 }
 
+// HasServed reports whether this node or any of its kin is known to have served.
+func (p *Prover) HasServed() bool { return !p.own().Since.IsZero() }
+
 // Proved reports whether a node is known to be kin.
 func (p *Prover) Proved(id rpc.ID) bool {
 	p.mu.Lock()

@@ -43,12 +43,17 @@ func Start(ctx context.Context, binary, dir string, storeFlags ...string) (r *Ri
 		return nil, err
 	}
 	r = &Rig{binary: binary, dir: dir, builds: map[string]string{}, logs: map[string]*os.File{}, secrets: [2]string{cmp.Or(os.Getenv("VARVE_CLUSTER_SECRET"), rand.Text())}}
+	earlier, _ := os.ReadDir(r.Path("store"))
 	args := append([]string{"simstore", "--listen", "127.0.0.1:0", "--dir", r.Path("store")}, storeFlags...)
 	if r.Store, err = r.StartProcess(ctx, "store", storeReady, args...); err != nil {
 		return nil, err
 	}
 	r.Endpoint = r.Store.Said[0]
 	r.StoreURL = "s3://varve/dev?region=us-east-1&endpoint=" + r.Endpoint
+	if len(earlier) > 0 {
+		// The store has a new port. This fails if no node has served it; after any other failure, the nodes say what is wrong.
+		r.Command("operator", "adopt", "--store", r.StoreURL).Run()
+	}
 	return r, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -39,6 +40,19 @@ type bucket struct {
 
 // Address implements objstore.Addressed.
 func (b *bucket) Address() string { return "file://" + b.root }
+
+// Via is for objstore.Via. A link or a mount can give one directory another path.
+func (b *bucket) Via(address string) objstore.Bucket {
+	path, isFile := strings.CutPrefix(address, "file://")
+	if !isFile {
+		return nil
+	}
+	here, _ := os.Stat(b.root)
+	if there, _ := os.Stat(path); !os.SameFile(here, there) {
+		return nil
+	}
+	return b
+}
 
 // Open returns the Bucket in dir, which the first create makes if need be.
 func Open(dir string) (objstore.Bucket, error) {

@@ -68,6 +68,16 @@ func (b *bucket) Address() string {
 	return aws.ToString(b.client.Options().BaseEndpoint) + " s3://" + b.name + "/" + b.prefix
 }
 
+// Via is for objstore.Via. Only the endpoint may differ, both must have been given, and TLS is never given up.
+func (b *bucket) Via(address string) objstore.Bucket {
+	own, place, _ := strings.Cut(b.Address(), " ")
+	endpoint, samePlace := strings.CutSuffix(address, " "+place)
+	if !samePlace || own == "" || endpoint == "" || strings.HasPrefix(own, "https:") && !strings.HasPrefix(endpoint, "https:") {
+		return nil
+	}
+	return &bucket{b.location, sdk.New(b.client.Options(), func(o *sdk.Options) { o.BaseEndpoint = &endpoint })}
+}
+
 var errNoCredentials = fmt.Errorf("%w for AWS: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give the machine a role", objstore.ErrNoCredentials)
 
 func (b *bucket) configure(o *sdk.Options) {

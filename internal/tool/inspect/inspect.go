@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/btree"
@@ -34,7 +35,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
 		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VSYS": p.fallbackSlot, "VNUM": p.reservation, "VBAK": p.backupLink,
-		"VHOB": p.heatMap, "VBUN": p.bundle, "VDIG": p.digest,
+		"VHOB": p.heatMap, "VBUN": p.bundle, "VDIG": p.digest, "VADR": p.addresses,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
@@ -53,6 +54,14 @@ func (p printer) reservation(object []byte) error {
 	holder, err := objstore.ReservationHolder(object)
 	if err == nil {
 		p.line("reservation of a number for the node at %q", holder)
+	}
+	return err
+}
+
+func (p printer) addresses(object []byte) error {
+	addresses, err := address.Decode(object)
+	for _, at := range addresses {
+		p.line("the store may be served at %q", at)
 	}
 	return err
 }

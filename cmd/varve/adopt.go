@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/address"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+func newAdoptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "adopt --store URL",
+		Short: "Let nodes serve a store at a new address",
+		Long: `Let nodes serve a store that has been moved or copied to this URL and endpoint.
+
+A store records where it is served. Nodes refuse it anywhere else, since commits that went into a
+copy would be missing from the original. This command records the new address in place of the old
+ones. Run it with the nodes' --store and endpoint.
+
+The copy must be whole, and made while every node was stopped. Otherwise use "varve recover".
+Nothing stops nodes that still use the original, and a cluster needs a new --etcd-prefix.`,
+		Example: `  varve adopt --store s3://fernleaf-2/varve
+  varve adopt --also --store 's3://fernleaf/varve?endpoint=https://zone-b.example'`,
+		Args: cobra.NoArgs,
+	}
+	url := requiredFlag(cmd, "store", storeUsage)
+	also := cmd.Flags().Bool("also", false, "keep the old addresses, since this is only another way to the same store")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx := cmd.Context()
+		bucket, err := reachStore(ctx, *url)
+		if err != nil {
+			return err
+		}
+		manifests, err := objstore.NewClient(bucket, objstore.Config{}).List(ctx, layout.ManifestPrefix(base.SystemDatabase), "", 1)
+		if err != nil {
+			return err
+		} else if len(manifests) == 0 {
+			return usageError("--store holds nothing that a node has served; a new store needs no adopting")
+		}
+		own, replaced, err := address.Adopt(ctx, bucket, *also)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Nodes may now serve this store at %s\n", strings.TrimSpace(own))
+		for _, old := range replaced {
+			fmt.Fprintf(cmd.OutOrStdout(), "It is no longer at %s\n", strings.TrimSpace(old))
+		}
+		return nil
+	}
+	return cmd
+}

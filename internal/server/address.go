@@ -1,0 +1,16 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/varvedb/varve/internal/cluster/address"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// checkAddress returns when the store records the address by which this node reaches it. It comes before any database is opened.
+func (p *Process) checkAddress(ctx context.Context, vouched func(context.Context, []string) bool) error {
+	return p.persist(ctx, address.Applicant{
+		Bucket: p.cfg.Bucket, Store: p.store, Vouched: vouched, Patience: cmp.Or(p.cfg.StartPatience, objstore.StaleFor), Logger: p.cfg.Logger,
+	}.Admit)
+}
