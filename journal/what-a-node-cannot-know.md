@@ -10,18 +10,16 @@ To refuse in both would give no wrong answer. But B is a run that Varve promises
 
 | | A | B |
 |---|---|---|
-| the run | Segment 7 lands, and its commits are acknowledged. Every machine is lost. Somebody deletes the segment. | Every machine is lost just before segment 7 is sent. |
+| the run | Segment 7 lands, and its commits are acknowledged. Every machine is lost. Somebody deletes the segment, and any that follow it. | Every machine is lost just before segment 7 is sent. |
 | a new node sees | segments 1 to 6 | the same |
 | it must | report a loss | open the database |
 
 To refuse is never to recover from a crash. The argument holds for any protocol, if A deletes all that was written for the last commit. [A successor that had heard of the segment does report it](bugs/a-deleted-last-segment-went-unnoticed.md).
 
-| proposal | gain | cost |
-|---|---|---|
-| A second object before each acknowledgement | The last two objects must be deleted, instead of the last one. | Twice the log's requests, and the slower of two PUTs in every commit. |
-| An empty segment after each burst | A commit is exposed for one more round trip, instead of until the next segment or archive, which is 10 s at most. | Nothing for a busy log, and it gains nothing there. A log with one commit a second sends two PUTs instead of one, and so costs $26 a month instead of $13. |
+A wait shows nothing more, and there is nobody left to ask. So only that much is assumed: that nobody deletes every object which was written for a commit, and all that follow.
 
-Neither closes the gap. Both fail against the likely culprits, a lifecycle rule or a recursive delete, which take the added object too. The bucket's policy is the defence: only Varve may delete, and versions are kept.
+**The loss of one object is only a cost.** A quiet log [gets a closing segment](bugs/a-deleted-last-segment-went-unnoticed.md#the-closing-segment), and the loss is then named. If the node dies in the half second before that, one deletion still goes unnoticed.
+A second object before each acknowledgement would cure that, at twice the requests of a busy log, and the slower of two PUTs in every commit. It was not built, so that case is a [known issue](../docs/known-issues.md), and no assumption.
 
 ## An error that no witness sees
 

@@ -15,7 +15,7 @@
 #define MAY_SEND(n)    (node[n].sent < DIGIT(SLOTS, n) && IN_WINDOW(n) && !STOPPED(n))
 #define OWN_RECORDS(n) SIZE(APPENDED(n) & RECORDS_OF(n))
 
-/* Sends the next slot, with one more record or, to renew the lease, with none. */
+/* Sends the next slot, with one more record or, to renew the lease or close a quiet log, with none. */
 inline send(n, record) {
   i = node[n].sent + 1;
   node[n].put[i].fate = Flying;

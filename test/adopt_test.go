@@ -27,7 +27,8 @@ func TestAMovedStoreIsServedOnlyOnceItIsAdopted(t *testing.T) {
 
 	var id int
 	node := clustertest.StartNode(t, s.rig, "node", "--store", "file://"+moved)
-	if must(t, clustertest.Connect(t, node.MySQL, "d").QueryRow("SELECT id FROM t").Scan(&id)); id != 7 {
+	must(t, clustertest.Connect(t, node.MySQL, "d").QueryRow("SELECT id FROM t").Scan(&id))
+	if id != 7 {
 		t.Errorf("the row is %d", id)
 	}
 }

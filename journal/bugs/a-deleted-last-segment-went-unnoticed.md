@@ -9,7 +9,22 @@ A standby that had replayed them failed once, but had recorded the early end by 
 - **Cost.** A new field in an owner's reports to its standby, which earlier builds ignore, and a mutex at each won slot.
 - **Test.** `TestADeletedLastSegmentIsNamedIfTheSuccessorKnewOfIt`.
 
-**What remains.** A successor that knows nothing cannot notice. Take two histories. In one the owner dies just before it sends its last segment. In the other the segment lands, its commits are acknowledged, the owner dies, and the segment is deleted.
+## The closing segment
+
+A review pointed out that the argument below shows only a cost, where a single object is lost. A commit on a quiet database lay in one object, to which nothing pointed, for 10 s.
+
+- **Fix.** Half a second after its last records became durable, a log sends an empty segment that builds on them. Own and shared logs have one sender, so both do. Any successor then reads back to the missing segment, and names it.
+  A database that changes logs just then, and commits no more, archives at once instead.
+- **The protocol is unchanged.** A writer could always send an empty segment, to renew its lease, and the models let it do so at any time. 0.3.0 reads a closing segment as a renewal, so there is no gate on the version.
+- **A trap.** A segment that another builds on could not be given up alone, and to give up two costs a wait of two minutes. That wait is for an acknowledgement which the second's late win might release.
+  A closing segment is sent only once all before it has been reported, and says so by the nonce 0. So readers pass over it, and the cure is as it was.
+- **Another.** Retries in new slots would fill the window during an outage. A closing segment keeps its slot, and is not hedged.
+- **Cost**, worked out. One PUT for each commit that no other follows within half a second: $13 a month at one such commit a second, and about twice that at most, for each log. It counts against the pace. No commit waits for it, and a busy or idle log sends none.
+- **Tests.** `internal/engine/db/closing_test.go`.
+
+## What remains
+
+If there is no closing segment yet, or that is deleted too, a successor that knows nothing cannot notice. Take two histories. In one the owner dies just before it sends its last segment. In the other the segment lands, its commits are acknowledged, the owner dies, and the segment is deleted.
 The store and every surviving node can be the same in both. The first is an ordinary crash, after which the database must open, so it opens in the second too. The argument holds for any protocol,
 if all that was written for the last commit is deleted. To wait for a second copy of each segment would only raise the number of deletions from one to two, at twice the requests.
 

@@ -76,7 +76,7 @@ func (a *archiver) takeSpills(seq base.Seq) (refs []base.BlobRef) {
 // awaitWork returns when it is time to merge, which is a while after the log has grown, or else
 // false when the database has stopped. While the database is idle it has no timer running.
 func (a *archiver) awaitWork() bool {
-	var due <-chan time.Time
+	var due, quiet <-chan time.Time
 	for {
 		select {
 		case <-a.writer.Grown():
@@ -85,7 +85,14 @@ func (a *archiver) awaitWork() bool {
 			if due == nil {
 				due = time.After(a.opts.MergeEvery)
 			}
-			if a.writer.Unmerged().Bytes() >= mergeBytes {
+			if u := a.writer.Unmerged(); u.Bytes() >= mergeBytes {
+				return true
+			} else if u.Unclosed && quiet == nil {
+				quiet = time.After(wal.CloseAfter)
+			}
+		case <-quiet:
+			quiet = nil
+			if a.writer.Unmerged().Unclosed {
 				return true
 			}
 		case <-due:

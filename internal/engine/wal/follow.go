@@ -41,6 +41,7 @@ func (l Log) Follow(ctx context.Context, e Epoch, after base.Commit) ([]Group, b
 
 // lastListedSegment returns the highest listed slot that holds a segment which has not been given up, or else the
 // floor. Unlike ListedEnd it reports what it cannot read, since its caller would take that for an empty log.
+// The epoch has an end only if reading up to that met a waiver, and closing segments are then passed over.
 func (l Log) lastListedSegment(ctx context.Context, e Epoch) (base.Slot, error) {
 	slots, err := l.listSlots(ctx, e)
 	if err != nil {
@@ -60,7 +61,7 @@ func (l Log) lastListedSegment(ctx context.Context, e Epoch) (base.Slot, error) 
 			}
 		case err != nil:
 			return 0, err
-		case !IsSeal(data) && !isWaiver(data):
+		case !IsSeal(data) && !isWaiver(data) && !(e.Ended && isClosing(data)):
 			return slot, nil
 		}
 	}

@@ -88,6 +88,7 @@ type pipeline struct {
 	wonSent  clock.Instant // when won was first sent: the start of the lease
 	// renewFrom asks for a lease that starts no earlier than this.
 	renewFrom clock.Instant
+	closeFrom clock.Instant // see planClosing
 
 	latency  time.Duration // smoothed, of wins
 	failures int           // in a row
@@ -99,7 +100,7 @@ func newPipeline(header Segment, window base.Slot, pace Pace, durable base.Seq) 
 	return &pipeline{
 		header: header, window: window, pacer: pacer{pace: pace},
 		durable: durable, sent: durable, nextSlot: 1, latency: 200 * time.Millisecond,
-		wonSent: longAgo, renewFrom: longAgo,
+		wonSent: longAgo, renewFrom: longAgo, closeFrom: never,
 	}
 }
 
@@ -156,7 +157,7 @@ func (p *pipeline) due(queued bool) clock.Instant {
 	if queued {
 		return at
 	}
-	return max(at, p.wanted())
+	return max(at, min(p.wanted(), p.closingDue()))
 }
 
 // idle reports whether nothing that has been sent is still awaited. The losers of a race may be in flight.
@@ -188,15 +189,17 @@ func (p *pipeline) wanted() clock.Instant {
 // room, or else one that failed, with the same bytes as before.
 func (p *pipeline) send(now clock.Instant) *flight {
 	worthwhile, raced := p.wanted() <= now, p.raceFrom() <= now
-	if worthwhile || p.unpaid > 0 { // a spill is a request too
+	closing := !worthwhile && p.closingDue() <= now
+	if worthwhile || closing || p.unpaid > 0 { // a spill is a request too
 		p.pay(now, raced)
 	}
-	if !worthwhile {
+	if !worthwhile && !closing {
 		return nil
 	}
+	// A closing segment that failed keeps its slot, or an outage would fill the window before any commit came.
 	f := p.newestIdle()
-	if !p.windowFull() {
-		f = p.newFlight(now)
+	if !p.windowFull() && !(closing && p.closer() != nil) {
+		f = p.newFlight(now, closing)
 	}
 	f.tries++
 	f.flying, f.raced = true, now < p.racer.crowdedUntil
@@ -213,8 +216,11 @@ func (p *pipeline) pay(now clock.Instant, raced bool) {
 	p.unpaid = 0
 }
 
-func (p *pipeline) newFlight(now clock.Instant) *flight {
+func (p *pipeline) newFlight(now clock.Instant, closing bool) *flight {
 	s := p.header
+	if closing {
+		s.Nonce = closingNonce
+	}
 	s.Slot, s.Durable, s.Groups, s.Trail = p.nextSlot, p.durable, p.sendable(), p.trail
 	f := &flight{slot: s.Slot, durable: s.Durable, last: s.Last(), commits: p.commits, trail: s.Trail, data: s.encode(), firstSent: now}
 	if f.slot > p.won+p.window || f.last < p.sent {

@@ -76,7 +76,7 @@ type result struct {
 
 // newSender returns a sender of the records after durable. It does nothing until it is run.
 func newSender(ctx context.Context, cfg senderConfig, pace Pace, durable base.Seq) *sender {
-	header := Segment{DB: cfg.log.Lineage.DB, Epoch: cfg.epoch.Number, Nonce: rand.Uint64()}
+	header := Segment{DB: cfg.log.Lineage.DB, Epoch: cfg.epoch.Number, Nonce: max(rand.Uint64(), closingNonce+1)}
 	s := &sender{
 		senderConfig: cfg, wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		pipe: newPipeline(header, cfg.epoch.Window, pace, durable), reported: durable,
@@ -194,6 +194,7 @@ func (s *sender) finish(r result) {
 		s.log.noteLanded(s.epoch.Number, s.pipe.won)
 		s.lease.renew(s.pipe.wonSent)
 		s.report(r.flight)
+		s.pipe.planClosing(s.clock.Now(), r.flight, s.reported == r.flight.last)
 		s.dropStragglers()
 	case s.pipe.failures > max(failures, failuresBeforeBackoff) && !s.pipe.fenced:
 		// This try's outcome is unknown already, so one more copy of it puts nothing new in doubt.

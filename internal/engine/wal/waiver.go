@@ -31,7 +31,7 @@ func (w Waivers) Wait() time.Duration {
 	return vouchLimit + vouchLimit/10
 }
 
-// Recover is Tail for a successor, and one epoch. If the epoch's last segment has been given up,
+// Recover is Tail for a successor, and one epoch. If the epoch's last segment, but for a closing one, has been given up,
 // the log ends with the one before. It seals the empty slots between the two, so that no stale
 // 404 can pass over a segment, and every successor finds the same end.
 func (l Log) Recover(ctx context.Context, e Epoch, after base.Commit) (_ []Group, waivers Waivers, _ error) {
@@ -42,12 +42,14 @@ func (l Log) Recover(ctx context.Context, e Epoch, after base.Commit) (_ []Group
 	for ; e.Last > e.Floor; e.Last-- {
 		err := l.Store.Create(ctx, l.slotName(e.Number, e.Last), seal, l.occupantCheck(e.Number, e.Last))
 		taken, isTaken := errors.AsType[*objstore.TakenError](err)
-		if isTaken && !isWaiver(taken.Data) {
-			break
-		} else if isTaken {
+		if !isTaken {
+			if err != nil {
+				return nil, 0, err
+			}
+		} else if isWaiver(taken.Data) {
 			waivers++
-		} else if err != nil {
-			return nil, 0, err
+		} else if !isClosing(taken.Data) {
+			break
 		}
 	}
 	tail, err = l.Tail(ctx, []Epoch{e}, after)

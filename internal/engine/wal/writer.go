@@ -424,6 +424,8 @@ type Unmerged struct {
 	Floor base.Slot
 	// Finished are the earlier stays that the manifest can then drop.
 	Finished []Stay
+	// Unclosed says that the last of Groups is in a log that the writer has left, and so may get no closing segment.
+	Unclosed bool
 }
 
 // Bytes returns the size of the archive.
@@ -440,6 +442,7 @@ func (w *Writer) Unmerged() Unmerged {
 		if s.through <= w.Durable() {
 			u.Finished = append(u.Finished, s.Stay)
 		}
+		u.Unclosed = len(u.Groups) > 0 && s.through == w.Durable()
 	}
 	return u
 }

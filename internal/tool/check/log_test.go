@@ -29,20 +29,24 @@ type deadLog struct {
 	*testing.T
 	bucket   *simstore.Memory
 	id       base.DatabaseID
-	prefix   string   // of the log's slots
-	segments []string // one for each commit
+	prefix   string        // of the log's slots
+	segments []string      // one for each commit
+	last     string        // the last of those, or its closing segment
+	pause    time.Duration // after each commit
 }
 
 func withDeadLogs(t *testing.T, test func(deadLog)) {
 	for _, kind := range []string{"own", "shared", "changing"} {
 		t.Run(kind, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { test(newDeadLog(t, kind)) })
+			for _, pause := range []time.Duration{wal.CloseAfter / 2, 2 * wal.CloseAfter} { // without closing segments, and with them
+				synctest.Test(t, func(t *testing.T) { test(newDeadLog(t, kind, pause)) })
+			}
 		})
 	}
 }
 
-func newDeadLog(t *testing.T, kind string) deadLog {
-	l := deadLog{T: t, bucket: simstore.NewMemory(), id: base.NewDatabaseID()}
+func newDeadLog(t *testing.T, kind string, pause time.Duration) deadLog {
+	l := deadLog{T: t, bucket: simstore.NewMemory(), id: base.NewDatabaseID(), pause: pause}
 	live := simstore.NewMemory()
 	env := dbtest.NewSharingEnv(t, live)
 	d := dbtest.OpenIn(t, env, l.id, db.Options{})
@@ -54,7 +58,7 @@ func newDeadLog(t *testing.T, kind string) deadLog {
 	if kind == "changing" {
 		l.commit(d)
 		d.ChooseLog(db.LogOwn)
-		time.Sleep(time.Second)
+		time.Sleep(wal.CloseAfter / 2) // any longer, and it would archive the log that it has left
 	}
 	for range 4 {
 		l.commit(d)
@@ -78,11 +82,13 @@ func newDeadLog(t *testing.T, kind string) deadLog {
 	entries, err := l.bucket.List(t.Context(), l.prefix, "", objstore.MaxBatch)
 	must(t, err)
 	for _, entry := range entries {
-		if !wal.LooksSealed(entry) {
+		data, err := l.bucket.Get(t.Context(), entry.Name, objstore.Range{})
+		must(t, err)
+		if s, err := wal.DecodeSegment(data); err == nil && len(s.Groups) > 0 {
 			l.segments = append(l.segments, entry.Name)
 		}
 	}
-	l.segments = l.segments[len(l.segments)-4:]
+	l.segments, l.last = l.segments[len(l.segments)-4:], entries[len(entries)-1].Name
 	return l
 }
 
@@ -99,7 +105,7 @@ func copyObjects(t *testing.T, to, from *simstore.Memory) {
 func (l deadLog) commit(d *db.DB) {
 	_, err := d.Commit(l.Context(), kv.Batch{Writes: []kv.Write{{Key: fmt.Append(nil, d.Last().Seq), Value: kv.NewValue([]byte("v"))}}})
 	must(l.T, err)
-	time.Sleep(time.Second)
+	time.Sleep(l.pause)
 }
 
 func (l deadLog) put(segment int, data []byte) {
@@ -162,7 +168,7 @@ func TestASegmentThatIsGivenUpDuringACheckIsSteppedOver(t *testing.T) {
 		whole := l.check().Last.Seq
 		var reads atomic.Int64
 		bucket := readOnly{l.bucket, func(name string) {
-			if name == l.segments[3] && reads.Add(1) == 2 {
+			if name == l.last && reads.Add(1) == 2 {
 				l.put(3, waiver)
 			}
 		}}

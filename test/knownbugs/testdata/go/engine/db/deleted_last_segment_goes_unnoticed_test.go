@@ -8,7 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/db"
 )
 
-// The successor was no standby, so the store is all that it has to go by.
+// The owner dies before its closing segment. The successor was no standby, so the store is all that it has to go by.
 func TestKnownBugADeletedLastSegmentIsNamedByASuccessorThatNeverHeardOfIt(t *testing.T) {
 	// Shows as: keys are first, want first second
 	inWorld(t, func(w *world) {

@@ -1,0 +1,134 @@
+package db_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/lab/simstore"
+)
+
+// aMoment is enough for a closing segment to land, and too short for an archive.
+const aMoment = wal.CloseAfter + time.Second
+
+// withRecords leaves out the segments that have none.
+func (w *world) withRecords(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		s, err := wal.DecodeSegment(w.object(name))
+		w.must(err)
+		return len(s.Groups) == 0
+	})
+}
+
+// The successor was no standby, so the store is all that it has to go by.
+func TestTheDeletedEndOfAQuietLogIsNamedByASuccessorThatNeverHeardOfIt(t *testing.T) {
+	for _, log := range []string{"own", "shared"} {
+		for _, cure := range []string{"put back", "given up"} {
+			t.Run(log+"/"+cure, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					d, crash, lastSegments := w.ownerOf(log, w.env("a"))
+					w.commit(d, set("first", ""))
+					w.commit(d, set("second", ""))
+					time.Sleep(aMoment)
+					crash()
+					time.Sleep(2 * time.Minute)
+					names, kept := w.withRecords(lastSegments()), map[string][]byte{}
+					for _, name := range names {
+						kept[name] = w.object(name)
+					}
+					w.must(w.objects.Delete(w.Context(), names))
+					w.wantNamed(w.env("b"), d.ID(), names)
+
+					want := []string{"first", "second"}
+					for name, data := range kept {
+						if cure == "given up" {
+							data, want = waiver, want[:1]
+						}
+						w.must(w.objects.Put(w.Context(), name, data))
+					}
+					standby, err := db.Follow(w.Context(), w.env("reader"), d.ID(), db.Options{})
+					w.must(err)
+					w.must(standby.Warm(w.Context()))
+					standby.Close()
+					began := time.Now()
+					w.wantKeys(dbtest.OpenIn(w, w.env("c"), d.ID(), db.Options{}), want...)
+					if took := time.Since(began); len(names) == 1 && took >= wal.Waivers(2).Wait() {
+						w.Errorf("it took %v to open, as if two segments had been given up", took)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestADeletedClosingSegmentCostsNothing(t *testing.T) {
+	for _, log := range []string{"own", "shared"} {
+		inWorld(t, func(w *world) {
+			d, crash, lastSegments := w.ownerOf(log, w.env("a"))
+			w.commit(d, set("first", ""))
+			time.Sleep(aMoment)
+			crash()
+			time.Sleep(2 * time.Minute)
+			names := lastSegments()
+			w.must(w.objects.Delete(w.Context(), names[len(names)-1:]))
+			w.wantKeys(dbtest.OpenIn(w, w.env("b"), d.ID(), db.Options{}), "first")
+		})
+	}
+}
+
+func TestAnOutageCostsTheClosingSegmentOneSlotAndThenTheLogIsIdle(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.store.SetFaults(simstore.Faults{})
+		d := w.open("a", db.Options{MergeEvery: time.Hour, CheckpointEvery: time.Hour})
+		w.commit(d, set("first", ""))
+		w.store.SetOutage("a", simstore.Refuse)
+		time.Sleep(time.Minute)
+		w.store.SetOutage("a", simstore.NoOutage)
+		time.Sleep(10 * time.Minute)
+		stored := w.stored("log")
+		last, err := wal.DecodeSegment(w.object(stored[len(stored)-1].Name))
+		w.must(err)
+		if last.Slot != 2 || len(last.Groups) > 0 {
+			w.Errorf("the log ends with %+v", last)
+		}
+	})
+}
+
+// The neighbour has no commit in the ruined segment, but only the closing segment can say so.
+func TestTheRuinedEndOfAQuietSharedLogShutsNoNeighbour(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.sharing(w.store.Bucket("a"), 3)
+		time.Sleep(time.Minute)
+		w.commit(a.dbs[1], set("neighbour", ""))
+		w.commit(a.dbs[0], set("first", ""))
+		w.commit(a.dbs[0], set("second", ""))
+		time.Sleep(aMoment)
+		a.crash()
+		time.Sleep(time.Minute)
+		names := w.withRecords(w.lastSharedSegments(a))
+		for _, name := range names {
+			w.must(w.objects.Put(w.Context(), name, []byte("ruined")))
+		}
+		w.wantKeys(dbtest.OpenIn(w, w.env("b"), tenantID(1), db.Options{}), "neighbour")
+		w.wantNamed(w.env("b"), tenantID(0), names)
+	})
+}
+
+func TestCommitsThatAreLeftInAnUnclosedLogAreArchivedAtOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.store.SetFaults(simstore.Faults{})
+		d := w.sharing(w.store.Bucket("a"), 3).dbs[0]
+		d.ChooseLog(db.LogOwn)
+		time.Sleep(time.Minute)
+		w.commit(d, set("first", ""))
+		archived := d.Manifest().Archived
+		d.ChooseLog(db.LogShared)
+		time.Sleep(aMoment)
+		if d.Manifest().Archived == archived {
+			w.Errorf("the commit is still only in the last segment of %+v", d.Manifest().Epochs)
+		}
+	})
+}
