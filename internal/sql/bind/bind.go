@@ -362,6 +362,7 @@ func (b *binder) define(list *[]plan.Assignment, name string, e expr.Expr) *expr
 	c.Of, c.Padding, c.Computed = e, expr.PaddingOf(e), true
 	if same, ok := e.(*expr.Column); ok {
 		c.Of, c.Computed, c.Materialized, c.Extreme = same.Of, same.Computed, same.Materialized, same.Extreme
+		c.Firmness = same.Firmness
 	}
 	*list = append(*list, plan.Assignment{ID: c.ID, Value: e})
 	b.dependencies = append(b.dependencies, dependency{on: e, columns: []expr.ColumnID{c.ID}})

@@ -88,6 +88,7 @@ func (b *binder) readCTE(s *scope, c *cte, alias string) *source {
 		own := *defined
 		own.Column, own.source = b.newColumn(alias+"."+own.name, own.T, own.Null), found
 		own.Padding, own.Computed, own.Materialized = defined.Padding, defined.Computed, defined.Materialized
+		own.Firmness = b.build.FirmnessOf(defined.Column)
 		scan.Columns, found.columns = append(scan.Columns, own.ID), append(found.columns, &own)
 		b.dependencies = append(b.dependencies,
 			dependency{on: own.Column, columns: []expr.ColumnID{defined.ID}}, dependency{on: defined.Column, columns: []expr.ColumnID{own.ID}})
@@ -152,7 +153,9 @@ func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
 			c.bound.Types[i] = expr.WithRoom(c.bound.Types[i], seed.columns[i].Of)
 		}
 		c.bound.Seed.Values[i] = b.build.Cast(own.Column, c.bound.Types[i], own.name)
+		seeded := own.Column
 		own.Column = b.newColumn(own.name, c.bound.Types[i], true)
+		own.Firmness = b.build.FirmnessOf(seeded)
 	}
 	for _, query := range queries[first:] {
 		c.bound.Steps = append(c.bound.Steps, b.recursiveStep(c, query))

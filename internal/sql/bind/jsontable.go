@@ -3,7 +3,6 @@ package bind
 import (
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -31,7 +30,7 @@ func (b *binder) jsonRows(s *scope, table *source, spec *sqlparser.JSONTableSpec
 				fail(errDuplicateColumn.New("Duplicate column name '%s'", name))
 			}
 		}
-		c := b.newColumn(table.alias+"."+name, must(DeclaredType(def.Type, sql.Collation_utf8mb4_0900_ai_ci)), true)
+		c := b.newColumn(table.alias+"."+name, must(DeclaredType(def.Type, b.build.TextCollation())), true)
 		table.columns = append(table.columns, &column{Column: c, name: name, source: table})
 		described := plan.JSONColumn{
 			ID: c.ID, Name: name, Type: c.T, Path: def.Opts.Path,

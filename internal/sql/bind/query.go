@@ -150,13 +150,13 @@ func (b *binder) unify(rows [][]expr.Expr) (columns []*expr.Column) {
 		for j, row := range rows {
 			all[j] = row[i]
 		}
-		padding := expr.CommonPadding(all...)
+		padding, firmness := expr.CommonPadding(all...), b.build.FirmnessOf(all...)
 		all = must(b.build.Unify(all))
 		for j, row := range rows {
 			row[i] = expr.Shown(all[j])
 		}
 		columns = append(columns, b.newColumn("", expr.NotBoolean(all[0].Type()), slices.ContainsFunc(all, expr.Expr.Nullable)))
-		columns[i].Padding = padding
+		columns[i].Padding, columns[i].Firmness = padding, firmness
 	}
 	return columns
 }

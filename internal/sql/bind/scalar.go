@@ -243,7 +243,8 @@ func (t translator) function(e sqlparser.Expr) (expr.Expr, error) {
 		if err != nil || e.Type == "" {
 			return raw, err
 		}
-		return t.using(raw, e.Type)
+		text, err := t.using(raw, e.Type)
+		return t.build.Yielding(text), err
 	case *sqlparser.ExtractFuncExpr:
 		if strings.HasPrefix(strings.ToLower(e.Unit), "day_") {
 			t.expect(e.Expr, types.Datetime, expr.InCast)

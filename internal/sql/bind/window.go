@@ -59,10 +59,13 @@ func (b *binder) windowCall(s *scope, name string, ast *sqlparser.FuncExpr) expr
 	switch {
 	case call.Aggregate != nil:
 		c.Padding = call.Aggregate.Padding()
+		if name == "min" || name == "max" {
+			c.Firmness = b.build.FirmnessOf(call.Aggregate.Args...)
+		}
 	case name == "lag" || name == "lead":
-		c.Padding = expr.CommonPadding(call.Args[0], call.Args[2])
+		c.Padding, c.Firmness = expr.CommonPadding(call.Args[0], call.Args[2]), b.build.FirmnessOf(call.Args[0], call.Args[2])
 	case nullable:
-		c.Padding = expr.CommonPadding(call.Args[0])
+		c.Padding, c.Firmness = expr.CommonPadding(call.Args[0]), b.build.FirmnessOf(call.Args[0])
 	}
 	if i := slices.IndexFunc(q.windows, func(other *plan.Window) bool { return sameWindow(window, other) }); i >= 0 {
 		window = q.windows[i]

@@ -98,7 +98,10 @@ func (a *Aggregate) Describe(c *Column, hasGroupBy bool) {
 	c.Computed, c.Padding, c.Extreme, c.isAverage = true, a.Padding(), a.Members, a.Name == "avg"
 	if a.Name == "min" || a.Name == "max" {
 		c.Of, c.ofAllRows = a.Args[0], !hasGroupBy
+	} else if a.Name == "group_concat" && !slices.ContainsFunc(a.Args, func(e Expr) bool { return levelOf(e) < coercible }) {
+		c.Firmness = Firmness{coercible, true}
 	}
+	c.isAggregate = true
 }
 
 // NewAccumulator returns the accumulator of an empty group.

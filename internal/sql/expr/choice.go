@@ -326,9 +326,14 @@ func (c *choice) showsOwnPlaces() bool {
 }
 
 // Stored returns e as a temporary table holds it. That is Shown, but the MIN or MAX of an ENUM or a SET,
-// which is text until then, has the type of its column again, and so sorts and adds by its number.
+// which is text until then, has the type of its column again, and so sorts and adds by its number. An aggregate of literals no longer yields to a column.
 func Stored(e Expr) Expr {
 	column, ok := e.(*Column)
+	if ok && column.isAggregate && kindOf(column.T) == kindText && levelOf(e) > implicit {
+		firm := *column
+		firm.Firmness = Firmness{implicit, true}
+		return &firm
+	}
 	if !ok || column.Extreme == nil {
 		return Shown(e)
 	}

@@ -35,6 +35,29 @@ func (c coercibility) number() int64 {
 	return int64(c)
 }
 
+// Firmness is the coercibility of a column that no one expression computes, as in a UNION. The zero value is none.
+type Firmness struct {
+	level coercibility
+	isSet bool
+}
+
+// FirmnessOf returns that of a column which has the values of some expressions. So literals still yield to a table's column.
+func (b *Builder) FirmnessOf(all ...Expr) Firmness {
+	level := b.derive(all...).level
+	return Firmness{level, level != conflicting}
+}
+
+// Yielding returns a call with a literal's coercibility. A table's expression keeps the collation that it has always had.
+func (b *Builder) Yielding(e Expr) Expr {
+	c, ok := e.(*call)
+	if !ok || b.InTable {
+		return e
+	}
+	yielding := *c
+	yielding.level = coercible
+	return &yielding
+}
+
 // derivation is the collation of an expression, and how firmly it has it.
 type derivation struct {
 	collation sql.CollationID
@@ -70,7 +93,9 @@ func levelOf(e Expr) coercibility {
 		}
 		return coercible
 	case *Column:
-		if e.Of != nil && kindOf(e.Of.Type()).isString() {
+		if e.Firmness.isSet {
+			return e.Firmness.level
+		} else if e.Of != nil && kindOf(e.Of.Type()).isString() {
 			return levelOf(e.Of)
 		}
 	case *AssignVariable:
@@ -98,6 +123,14 @@ func (b *Builder) connection() sql.CollationID {
 
 // TextType returns a type of text in the collation of a literal.
 func (b *Builder) TextType() sql.Type { return stringType(b.connection(), shortParam) }
+
+// TextCollation returns the collation of a literal, or the default if that is bytes.
+func (b *Builder) TextCollation() sql.CollationID {
+	if b.connection() == sql.Collation_binary {
+		return sql.Collation_utf8mb4_0900_ai_ci
+	}
+	return b.connection()
+}
 
 // derive returns the collation of a string that is made from all the expressions.
 func (b *Builder) derive(all ...Expr) derivation {

@@ -54,6 +54,12 @@ type Comparison struct {
 func (b *Builder) Compare(op Op, left, right Expr) (Expr, error) {
 	if fixed := compareFixed(op, left, right); fixed != nil {
 		return fixed, nil
+	} else if op == NullSafeEqual && (isBadTimeSent(left) || isBadTimeSent(right)) { // which becomes NULL, but does not match one
+		equal, err := b.Compare(Equal, left, right)
+		if err != nil {
+			return nil, err
+		}
+		return Is(equal, true), nil
 	}
 	comparison, err := b.CompareExactly(op, left, right)
 	if err != nil {

@@ -28,11 +28,14 @@ type Column struct {
 	// Merged says that it is of a view or a derived table, and that MySQL would put Of in its place.
 	Merged  bool
 	Padding Padding
+	// Firmness, if it is set, takes the place of Of's coercibility.
+	Firmness Firmness
 	// Extreme is the type of the ENUM or SET column whose MIN or MAX it is, if it is one: see Stored.
 	Extreme sql.Type
 
-	isAverage bool // see asNumber
-	ofAllRows bool // it is a MIN or a MAX without GROUP BY, and so without a temporary table
+	isAverage   bool // see asNumber
+	isAggregate bool // see Stored
+	ofAllRows   bool // it is a MIN or a MAX without GROUP BY, and so without a temporary table
 }
 
 func (c *Column) Eval(env *Env) (any, error) { return row.Parsed(env.Ctx, env.Columns[c.ID]) }

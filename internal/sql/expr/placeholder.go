@@ -134,6 +134,12 @@ func (b *Builder) Mention(p *Param) Expr {
 	}
 }
 
+// isBadTimeSent reports whether e is the Mention of a placeholder whose value should have been a date or a TIME.
+func isBadTimeSent(e Expr) bool {
+	c, ok := e.(*call)
+	return ok && c.f == castToTime && !c.written && isPlaceholder(c.args[0]) && !c.args[0].Nullable()
+}
+
 // notANumber is the coercion, but it also warns of a blank string, so that an empty field fails a strict write.
 var notANumber = &Function{Name: "cast", Eval: func(a *Arguments) any {
 	const message = "Truncated incorrect %s value: '%.128s'"
