@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -51,18 +53,42 @@ func (t *Txn) promote(ctx context.Context, onlyShares, keepSnapshot bool) error 
 }
 
 // checkShared follows the grant of a lock to a transaction that only shares, and whose snapshot cannot move.
-func (t *Txn) checkShared(span kv.Span) error {
-	if t.m.recent.lastChange(shownRead{span: span, anyWrite: true}, t.snap.Seq(), t.m.recent.load().last) != 0 {
+func (t *Txn) checkShared(ctx context.Context, span kv.Span) error {
+	switch recent := &t.m.recent; {
+	case span.Empty() || recent.lastChange(shownRead{span: span, anyWrite: true}, t.snap.Seq(), recent.load().last) == 0:
+		return nil
+	case t.snap.Seq() >= recent.load().floor:
 		return ErrLockedRowChanged
 	}
-	return nil
+	return t.onSnapshot(ctx, func(ctx context.Context) error { return t.compareWithLatest(ctx, span) })
+}
+
+// compareWithLatest is checkShared for a snapshot so old that the keys of the commits since have been forgotten.
+func (t *Txn) compareWithLatest(ctx context.Context, span kv.Span) error {
+	latest, err := t.m.latest()
+	if err != nil {
+		return err
+	}
+	defer latest.Close()
+	latest.MakeLasting()
+	then, now := t.snap.Scan(ctx, span, kv.Ascending), latest.Scan(ctx, span, kv.Ascending)
+	defer then.Close()
+	defer now.Close()
+	for {
+		had, has := then.Next(), now.Next()
+		if err := cmp.Or(then.Err(), now.Err()); err != nil || !had && !has {
+			return err
+		} else if had != has || !bytes.Equal(then.Key(), now.Key()) || !bytes.Equal(then.Value(), now.Value()) {
+			return ErrLockedRowChanged
+		}
+	}
 }
 
 // CheckWayToLocks takes a key that has been read to find those which are to be locked, such as their table's description.
 // It fails a transaction that only shares, if that key has changed. Any other has its whole read set checked at each lock.
-func (t *Txn) CheckWayToLocks(key []byte) error {
+func (t *Txn) CheckWayToLocks(ctx context.Context, key []byte) error {
 	if !t.onlyShares {
 		return nil
 	}
-	return t.checkShared(kv.Point(key))
+	return t.checkShared(ctx, kv.Point(key))
 }

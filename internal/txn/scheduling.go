@@ -107,22 +107,22 @@ func (t *Txn) Lock(ctx context.Context, span kv.Span, access Access) error {
 	if err := t.scheduler.Lock(ctx, span.Clone(), access); err != nil || t.snap == nil {
 		return err
 	}
-	return t.advanceOrFail(span)
+	return t.advanceOrFail(ctx, span)
 }
 
 func (t *Txn) lockToRead(ctx context.Context, span kv.Span, access Access) error {
 	if err := t.scheduler.Lock(ctx, span, access); err != nil {
 		return err
 	}
-	return t.advanceOrFail(span)
+	return t.advanceOrFail(ctx, span)
 }
 
 // advanceOrFail follows a request for a lock.
-func (t *Txn) advanceOrFail(locked kv.Span) error {
+func (t *Txn) advanceOrFail(ctx context.Context, locked kv.Span) error {
 	if err := t.advance(); err != nil || t.scheduler.Optimistic() || !t.stale() {
 		return err
 	} else if t.onlyShares {
-		return t.checkShared(locked)
+		return t.checkShared(ctx, locked)
 	}
 	return ErrConflict
 }

@@ -79,7 +79,7 @@ func (s *scan) lockGap(parts []kv.Span, gap kv.Span) ([]kv.Span, error) {
 		if len(s.exposed) < maxExposedGaps {
 			s.exposed = append(s.exposed, gap)
 		}
-		return append(parts, gap), s.t.advanceOrFail(gap)
+		return append(parts, gap), s.t.advanceOrFail(s.ctx, gap)
 	}
 	s.inserts = append(s.inserts, inserts...)
 	for _, key := range inserts {
@@ -105,7 +105,7 @@ func (s *scan) postponeInserts() error {
 		}
 	}
 	s.exposed = nil
-	return s.t.advanceOrFail(nothing) // if it was too late for an insert, the conflict is better found before the client has its rows
+	return s.t.advanceOrFail(s.ctx, nothing) // if it was too late for an insert, the conflict is better found before the client has its rows
 }
 
 // recordInserts adds the skipped inserts to the read set, at the end of a scan that has claimed nothing.

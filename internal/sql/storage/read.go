@@ -144,7 +144,7 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 	}
 	tx, err := t.open(env.Ctx, use)
 	if err == nil && r.access.Explicit {
-		err = tx.CheckWayToLocks(t.key)
+		err = tx.CheckWayToLocks(env.Ctx, t.key)
 	}
 	if err != nil {
 		return err
