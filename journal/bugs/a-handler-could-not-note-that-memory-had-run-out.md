@@ -7,3 +7,6 @@ A procedure's transaction outgrew working memory. Its handler, `SET outcome = 'f
 - **Cost.** Small variables are outside the budget again, though [only 64 in each call](many-small-variables-were-outside-the-budget.md).
 - **Rejected.** An allowance for each call: a procedure with an open cursor would have used it up before its handler ran.
 - **Test.** `session` TestAHandlerCanNoteThatMemoryHasRunOut.
+
+An independent tester later found the same of user variables, so that a handler never reached its `RELEASE_LOCK`, and `SET @v = NULL` could fail. A small value now does not ask for memory if its variable
+does not grow, or if the session has fewer than 256. It is still counted. The second test is TestUserVariablesThatFillMemoryCanBeCleared.

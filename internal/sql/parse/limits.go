@@ -108,12 +108,15 @@ func (g *depthGauge) add(t *Token) bool {
 // tokenBytes is about what a token comes to with its part of a syntax tree and of a plan.
 const tokenBytes = 240
 
+// SmallTreeBytes is the most that TreeBytes gives for a text of 1 KiB, or for one of few tokens with long comments.
+const SmallTreeBytes = 256 * tokenBytes
+
 // TreeBytes estimates the memory that parsing and planning the first statement of text
 // takes, beyond a few copies of the text. Only a long text is worth counting the tokens of.
 func TreeBytes(text string, options sqlparser.ParserOptions) (bytes int64) {
 	const worthCounting = 8 << 10
-	if len(text) < worthCounting {
-		return int64(len(text)) * tokenBytes / 4
+	if guess := int64(len(text)) * tokenBytes / 4; guess <= SmallTreeBytes || len(text) < worthCounting && !strings.Contains(text, "/*") {
+		return guess
 	}
 	var depth depthGauge
 	compound := false // it may have semicolons inside

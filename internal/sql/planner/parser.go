@@ -128,12 +128,17 @@ func (p *Parser) parseUTF8(text string, several bool) (st *parse.Statement, args
 }
 
 // Afford waits for room for a statement's tree and plan, which can be a hundred times its text.
-// A short one does not ask, so that a transaction which has all the memory that it can get can still be ended.
 func (p *Parser) Afford(ctx context.Context, text string) error {
-	if len(text) <= HarmlessTextBytes {
+	return p.AffordTree(ctx, parse.TreeBytes(text, p.Vars.Parser))
+}
+
+// AffordTree takes a result of parse.TreeBytes. A small tree does not ask, so that
+// a transaction which has all the memory that it can get can still be ended.
+func (p *Parser) AffordTree(ctx context.Context, bytes int64) error {
+	if bytes <= parse.SmallTreeBytes {
 		return nil
 	}
-	return p.Memory.Afford(ctx, parse.TreeBytes(text, p.Vars.Parser))
+	return p.Memory.Afford(ctx, bytes)
 }
 
 // RefuseOtherEncodings refuses text that is not ASCII, unless it is UTF-8 or has been converted.

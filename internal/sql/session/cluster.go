@@ -100,7 +100,7 @@ func (e *Engine) nodeOf(connection uint32) rpc.ID {
 
 // Decode implements forward.Session.
 func (s *Session) Decode(statement []byte) (*parse.Statement, error) {
-	return s.engine.plans.Statements.Decode(statement, func(bytes int64) error { return s.memory.Afford(s.process.Context(), bytes) })
+	return s.engine.plans.Statements.Decode(statement, func(bytes int64) error { return s.parser.AffordTree(s.process.Context(), bytes) })
 }
 
 // Handle implements forward.Session.

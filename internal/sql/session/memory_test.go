@@ -10,11 +10,14 @@ import (
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
+	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -188,7 +191,8 @@ func TestAHandlerCanNoteThatMemoryHasRunOut(t *testing.T) {
 	mustRun(t, s, "create table t (id int primary key, s text)",
 		"create procedure note(what text, out outcome text) set outcome = what",
 		"call note('', @outcome)") // to parse a procedure for the first time takes memory
-	for _, note := range []string{"set outcome = 'failed'", "select 'failed' into outcome", "call note('failed', outcome)"} {
+	for _, note := range []string{"set outcome = 'failed'", "select 'failed' into outcome", "call note('failed', outcome)",
+		"set @new = 'failed', outcome = @new", "get diagnostics condition 1 @m = message_text; set outcome = 'failed'"} {
 		mustRun(t, s, "drop procedure if exists p", `create procedure p(out outcome text) begin
 			declare i int default 0;
 			declare c cursor for select repeat('x', 100000);
@@ -208,6 +212,51 @@ func TestAHandlerCanNoteThatMemoryHasRunOut(t *testing.T) {
 			t.Errorf("%s: got %s", note, got)
 		}
 		s.FinishStatement()
+	}
+}
+
+// runUntilFull repeats a statement, with a number for each #, until it gets error 3170.
+func runUntilFull(t *testing.T, s *session.Session, query string) {
+	t.Helper()
+	for i := range 100_000 {
+		_, err := s.Query(strings.ReplaceAll(query, "#", fmt.Sprint(i)))
+		if sqlerr.OutOfMemory.Is(err) {
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Fatalf("%s never ran out of memory", query)
+}
+
+func TestUserVariablesThatFillMemoryCanBeCleared(t *testing.T) {
+	s := connectTo(t, engineWith(t, session.Config{WorkBytes: 2 << 20}), "set @large = repeat('x', 100000)")
+	runUntilFull(t, s, "set @v# = repeat('x', 400)")
+	runUntilFull(t, s, "set @n# = null")
+	mustRun(t, s, "set @large = null", "set @another = repeat('x', 1000)")
+}
+
+func TestAForwardedTransactionThatFillsMemoryCanBeRolledBack(t *testing.T) {
+	far := rpctest.Listen(t)
+	_, host := sqltest.NewEngineIn(t, dbtest.NewEnv(t, simstore.NewMemory()))
+	names := system.NewCache(system.Local{Opener: host}, clock.System{})
+	t.Cleanup(names.Close)
+	start := func(host tenant.Host, cluster session.Cluster) *session.Engine {
+		e := session.NewEngine(session.Config{Host: host, System: names, WorkBytes: 2 << 20, Logger: slog.Default(), Cluster: cluster})
+		t.Cleanup(e.Close)
+		return e
+	}
+	start(host, session.Cluster{Peers: far, Limits: forward.Limits{Sessions: 10, RequestBytes: 1 << 20}})
+	front := start(sqltest.Absent{Node: host, Owner: far.Self()}, session.Cluster{Peers: rpctest.Listen(t)})
+	s := connectTo(t, front, "create database d", "use d", "create table t (id int primary key, s text)")
+	for _, ending := range []string{"rollback work", "rollback to p", "/* app */ rollback", "rollback /*" + strings.Repeat("x", 3000) + "*/", "rollback /*" + strings.Repeat("x", 9000) + "*/"} {
+		mustRun(t, s, "begin", "savepoint p")
+		runUntilFull(t, s, "insert into t values (#, repeat('x', 2000))")
+		runUntilFull(t, s, "insert into t values (-1 - #, '')")
+		mustRun(t, s, ending, "begin")
+		if got := firstRow(runnerOn(t, s)("select count(*) from t")); got != "0" {
+			t.Errorf("%.20s left %s", ending, got)
+		}
 	}
 }
 

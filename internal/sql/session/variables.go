@@ -140,7 +140,7 @@ func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any,
 
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Type) error {
-	if err := s.memory.Afford(ctx, expr.ValueBytes(v)); err != nil {
+	if err := s.vars.Afford(ctx, variable.User(name), expr.ValueBytes(v)); err != nil {
 		return err
 	}
 	return s.assign(variable.User(name), variable.NewValue(v, t))

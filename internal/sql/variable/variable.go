@@ -10,6 +10,7 @@ package variable
 
 import (
 	"bytes"
+	"context"
 	"iter"
 	"maps"
 	"slices"
@@ -270,10 +271,21 @@ func CheckSystem(name string, v any) error {
 	return nil
 }
 
+func (x Name) entryBytes() int64 { return 256 + int64(len(x.name)) }
+
+// Afford waits for room for a variable's next value. A small one does not ask if the variable does not grow, or if there are few.
+// So after memory has run out, a handler can still note that, and a client can still clear a variable.
+func (s *Set) Afford(ctx context.Context, x Name, bytes int64) error {
+	const smallBytes, few = 512, 256
+	if bytes <= smallBytes && (len(s.charged) < few || bytes+x.entryBytes() <= s.charged[x]) {
+		return nil
+	}
+	return s.memory.Afford(ctx, bytes)
+}
+
 // charge tells the memory account that a variable's value now takes so many bytes.
 func (s *Set) charge(x Name, bytes int64) {
-	const entryBytes = 256
-	bytes += entryBytes + int64(len(x.name))
+	bytes += x.entryBytes()
 	s.memory.Keep(bytes - s.charged[x])
 	if s.charged == nil {
 		s.charged = map[Name]int64{}
