@@ -13,7 +13,7 @@ type dumpReader struct {
 	delimiter string
 	script    *script
 	rows      int64
-	gainedCRs bool // its first line ends in CR LF, and so do those within its strings
+	gainedCRs bool // the last line between statements, or else the first of all, ends in CR LF, and so do those within strings
 }
 
 func readDump(r *lineReader, f file, k chunker, sc *script) error {
@@ -66,6 +66,10 @@ func (d *dumpReader) commentEnd() string {
 func (d *dumpReader) skipBlanks() error {
 	for !d.atEnd() {
 		switch c := d.peek(1)[0]; {
+		case d.skip("\r\n"):
+			d.gainedCRs = true
+		case d.skip("\n"):
+			d.gainedCRs = false
 		case isBlank(c):
 			d.next()
 		case strings.IndexByte("#-/", c) >= 0 && d.commentEnd() != "":
@@ -73,6 +77,9 @@ func (d *dumpReader) skipBlanks() error {
 			text, closed := d.appendThrough(nil, end)
 			if !closed && end != "\n" {
 				return badInput(at, "the file ends inside this comment")
+			}
+			if end == "\n" {
+				d.gainedCRs = bytes.HasSuffix(text, []byte("\r\n"))
 			}
 			if err := d.script.comment(at, string(text)); err != nil {
 				return err
@@ -148,12 +155,12 @@ func (d *dumpReader) appendString(text []byte, quote, newQuote byte) ([]byte, er
 		encloses = d.script.modes.quoting
 	}
 	for text = append(text, newQuote); ; {
-		c, ok := d.next()
+		c, ok := d.nextInString()
 		switch {
 		case !ok:
 			return nil, badInput(at, "the file ends inside this string")
 		case c == '\\' && encloses != quotesNames:
-			escaped, _ := d.next()
+			escaped, _ := d.nextInString()
 			if escaped == quote && encloses == quotesEither {
 				return nil, badInput(at, `an import cannot tell whether \" ends these double quotes, as the dump has computed its sql_mode; spell that out, or use other quotes`)
 			}
@@ -166,13 +173,20 @@ func (d *dumpReader) appendString(text []byte, quote, newQuote byte) ([]byte, er
 			}
 		case c == quote:
 			return append(text, newQuote), nil
-		case c == '\r' && d.gainedCRs && d.startsWith("\n"):
 		case c == newQuote:
 			text = append(text, '\\', c)
 		default:
 			text = append(text, c)
 		}
 	}
+}
+
+func (d *dumpReader) nextInString() (byte, bool) {
+	c, ok := d.next()
+	if c == '\r' && d.gainedCRs && d.startsWith("\n") {
+		return d.next()
+	}
+	return c, ok
 }
 
 func (d *dumpReader) readInsert() error {

@@ -424,4 +424,7 @@ func TestADumpThatWasSavedWithCRLFHasTheSameStrings(t *testing.T) {
 	f := newFixture(t)
 	f.must(f.newImport(importer.Config{}, f.write("shop.sql", "CREATE TABLE t (v TEXT);\r\nINSERT INTO t VALUES ('a\r\nb\\r\\n');\r\n")).Run(t.Context()))
 	f.expect("select v from shop.t", "a\nb\r\n")
+	joined := f.write("joined.sql", "SET foreign_key_checks = 0;\nCREATE TABLE t (v TEXT);\r\nINSERT INTO t VALUES ('a\r\nb\\\r\nc');\r\n")
+	f.must(f.newImport(importer.Config{Replace: true}, joined).Run(t.Context()))
+	f.expect("select v from shop.t", "a\nb\nc")
 }
