@@ -124,7 +124,13 @@ func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
 }
 
 // MaySend implements output.Sender. It is false for an autocommit statement that has written, whose rows are not true until it commits.
-func (tx *txnManager) MaySend() bool { return tx.mode.Open() || !tx.wrote() }
+// A listing keeps its rows while memory is ample, so that it can still start over if a database is dropped, renamed or moved.
+func (tx *txnManager) MaySend() bool {
+	if tx.run.Has(rerun.ReadCatalog) && !tx.run.Has(rerun.Streamed) && tx.memory.Charged() < tx.memory.SpareBytes() {
+		return false
+	}
+	return tx.mode.Open() || !tx.wrote()
+}
 
 // Send sends a batch of rows ahead of a reply, once they are as safe to tell as the reply would be.
 func (tx *txnManager) Send(ctx context.Context, batch *Result, stream func(*Result) error) error {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -211,6 +212,9 @@ func (h *descriptionHost) lookOnce(ctx *sql.Context, names []string) ([]*storage
 	err := group.Wait()
 	for i := range entries {
 		if err == nil {
+			found[i], err = h.detach(ctx, found[i])
+		}
+		if err == nil {
 			found[i], err = h.databases.keepStandIn(ctx, found[i])
 		}
 		if err == nil && system.SameName(names[i], h.state.GetCurrentDatabase()) { // a statement can read the past of only one
@@ -218,6 +222,18 @@ func (h *descriptionHost) lookOnce(ctx *sql.Context, names []string) ([]*storage
 		}
 	}
 	return found, err
+}
+
+// detach gives a transaction a stand-in for another database on this node, as it would get for one elsewhere.
+// Its statement could not start over if that were dropped or moved.
+func (h *descriptionHost) detach(ctx *sql.Context, d *storage.Database) (*storage.Database, error) {
+	isOf := func(t *dbTxn) bool { return t.database.ID() == idOf(d) }
+	isInUse := h.tx.main == nil || isOf(h.tx.main) || slices.ContainsFunc(h.tx.auxiliary, isOf) || system.SameName(d.Name(), h.state.GetCurrentDatabase())
+	if isInUse || !h.tx.mode.Open() || d.Elsewhere() != nil || h.memory.Charged() > h.memory.SpareBytes() {
+		return d, nil
+	}
+	outline, err := d.Outline(ctx, nil)
+	return storage.NewStandIn(d.Name(), outline, &base.Elsewhere{DB: d.ID()}), err
 }
 
 // Activity implements describe.Host. A statement that reads a table twice, as a join does, asks the cluster once.

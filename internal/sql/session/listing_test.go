@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 
@@ -146,7 +147,8 @@ func (l listed) stream(t *testing.T, query, dropped string) (got string, _ error
 	return got, err
 }
 
-const wideListing = "select table_schema, repeat(table_name, 300000) from information_schema.tables where table_name = 't'"
+// wideListing has rows that are too large to be kept back.
+const wideListing = "select table_schema, repeat(table_name, 15000000) from information_schema.tables where table_name = 't'"
 
 // When the first rows are sent, f has only been opened.
 func TestAListingThatHasSentRowsLeavesOutADatabaseThatItHasNotRead(t *testing.T) {
@@ -186,5 +188,27 @@ func TestAListingFailsOnceIfTheCurrentDatabaseThatItsTransactionReadIsDropped(t 
 			t.Errorf("after %s, a retry lists %s tables", begin, n)
 		}
 		run("commit")
+	}
+}
+
+// The transaction has written to e, so its query cannot start over when d, which it has just read, is dropped.
+func TestAListingInATransactionOutlastsADrop(t *testing.T) {
+	l := newListed(t)
+	var once sync.Once
+	l.host.opening = func(id base.DatabaseID) error {
+		if id == l.ids["f"].ID {
+			once.Do(func() { l.drop("d") })
+		}
+		return nil
+	}
+	runnerOn(t, l.Session)("begin", "insert into e.t values (1)")
+	if _, err := l.Query(fmt.Sprintf("select "+countTables+" + "+countTables, "'d'", "'f'")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAListingOfSeveralBatchesOutlastsADrop(t *testing.T) {
+	if got, err := newListed(t).stream(t, strings.Replace(wideListing, "15000000", "300000", 1), "d"); err != nil || got != "def" {
+		t.Errorf("it lists %q: %v", got, err)
 	}
 }
