@@ -76,24 +76,31 @@ func (u *unqualifier) edit(c storedCode) *parse.Statement {
 	}
 	for _, id := range u.ancestors {
 		source, known := u.sources.State.WithID(id.String())
-		if now, _ := u.sources.State.Lookup(source.Name); u.err != nil || !known || now.ID != id { // or it has been dropped
-			continue
-		}
-		st := unqualified(c.text, c.sqlMode, source.Name)
-		if st == nil {
-			continue
-		}
-		if u.outlines[source.ID] == nil {
-			if u.outlines[source.ID], u.err = u.sources.Outline(u.ctx, source); u.err != nil {
-				return nil
+		for _, name := range append(u.sources.State.NamesLostAfter(id, 0), source.Name) {
+			if st := unqualified(c.text, c.sqlMode, name); known && st != nil && u.sourceHas(source, c, st) {
+				return st
 			}
-		}
-		var theirs string // which may have lost the name already
-		if theirs, u.err = u.outlines[source.ID].textOf(c); theirs == c.text || theirs == st.Text {
-			return st
 		}
 	}
 	return nil
+}
+
+// sourceHas reports whether a source has the same code, which may have lost the name already.
+func (u *unqualifier) sourceHas(source system.Database, c storedCode, edited *parse.Statement) bool {
+	outline, asked := u.outlines[source.ID]
+	if !asked && u.err == nil {
+		outline, u.err = u.sources.Outline(u.ctx, source)
+		if u.err != nil && u.sources.State.IsDropped(source.ID) { // perhaps for being broken, so it must not stop an upgrade
+			outline, u.err = nil, nil
+		}
+		u.outlines[source.ID] = outline
+	}
+	if u.err != nil || outline == nil {
+		return false
+	}
+	var theirs string
+	theirs, u.err = outline.textOf(c)
+	return theirs == c.text || theirs == edited.Text
 }
 
 // unqualified returns stored code without a database's name, or nil if it has none or must stay as it is.
