@@ -108,11 +108,13 @@ func TestADumpHasWhatANodeWithALaterClockHasAcknowledged(t *testing.T) {
 func TestADumpsLongListingOutlastsABrokenLink(t *testing.T) {
 	r := newRig(t, nil)
 	r.dial("a", "root@/d").must("create table wide (c" + strings.Join(strings.Split("0123456789", ""), " int, c") + " int)")
-	listed := r.dial("a", asDumpTool).must("use d", "start transaction with consistent snapshot").start(`select repeat('x', 2000000), 'row',
-		sleep(2 * (column_name = 'c9')) from information_schema.columns where table_schema = 'd' and table_name = 'wide'`)
-	time.Sleep(time.Second)
-	r.nodes["b"].inbound.Reject()
-	r.nodes["b"].inbound.Repair()
+	onlooker := r.dial("b", "root@/")
+	listed := r.dial("a", asDumpTool).must("use d", "start transaction with consistent snapshot", "select * from t").start(`select repeat('x', 2000000), 'row',
+		sleep(10 * (column_name = 'c9')) from information_schema.columns where table_schema = 'd' and table_name = 'wide'`)
+	eventually(t, "the owner has come to the last row", func() bool {
+		return onlooker.run("select count(*) from information_schema.processlist where info like 'select repeat%' and time >= 2") == "(1)"
+	})
+	r.nodes["b"].inbound.Strand()
 	if got := <-listed; strings.Count(got, "row") != 10 {
 		t.Errorf("got %.100s", got)
 	}
