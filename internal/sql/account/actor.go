@@ -25,18 +25,13 @@ func (a Actor) has(choices ...sql.PrivilegeType) bool {
 	return a.Privileges.Has(sql.PrivilegeType_Super) || slices.ContainsFunc(choices, func(p sql.PrivilegeType) bool { return a.Privileges.Has(p) })
 }
 
-// editsGrantTables reports whether MySQL would let the actor change any account, by writing to the database mysql.
-func (a Actor) editsGrantTables() bool {
-	return a.has(sql.PrivilegeType_Update) || a.Privileges.Database("mysql").Has(sql.PrivilegeType_Update)
-}
-
 func (a Actor) mayPassOn(g grant) bool {
 	here, wider := g.heldIn(a.Privileges.PrivilegeSet)
 	if g.table != "" {
 		here = slices.DeleteFunc(here, func(p sql.PrivilegeType) bool { return !a.Privileges.OnTable(g.database, g.table, p) })
 	}
 	lacks := func(p sql.PrivilegeType) bool { return !slices.Contains(here, p) && !slices.Contains(wider, p) }
-	return a.editsGrantTables() || !lacks(sql.PrivilegeType_GrantOption) && !slices.ContainsFunc(g.static, lacks) && a.Privileges.HasDynamic(g.dynamic...)
+	return a.has() || !lacks(sql.PrivilegeType_GrantOption) && !slices.ContainsFunc(g.static, lacks) && a.Privileges.HasDynamic(g.dynamic...)
 }
 
 // mayTakeFrom follows mayPassOn for a REVOKE, which takes away a grant on any spelling of its table.
@@ -81,7 +76,7 @@ func (a Actor) permit(ast sqlparser.Statement) (err error) {
 }
 
 func (a Actor) mayAlter(ownAccount bool) error {
-	if ownAccount || a.editsGrantTables() {
+	if ownAccount {
 		return nil
 	}
 	return a.require(sql.PrivilegeType_CreateUser)
