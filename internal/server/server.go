@@ -502,7 +502,8 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.onClose(stop)
 	p.server, err = wire.Start(listener, wire.Config{
 		Engine: p.engine, TLS: cfg.TLS, RequireTLS: cfg.RequireTLS,
-		PacketBytes: shares.packets, SpareBytes: spareForPackets(cfg.MemoryBytes), MaxConnections: cfg.MaxConnections, Logins: p.logins, Logger: cfg.Logger,
+		PacketBytes: shares.packets, LargestPacket: cfg.MemoryBytes / 4, SpareBytes: spareForPackets(cfg.MemoryBytes),
+		MaxConnections: cfg.MaxConnections, Logins: p.logins, Logger: cfg.Logger,
 	})
 	if err == nil {
 		p.onClose(p.server.Close)

@@ -63,6 +63,7 @@ type packets struct {
 	failed      error
 	writeFailed bool
 
+	largest     int64 // see Config.LargestPacket
 	reservation *quota.Reservation
 	due         time.Time // when the client must have sent what the reservation is for
 }
@@ -138,6 +139,8 @@ func (p *packets) readBody(size int) ([]byte, error) {
 func (p *packets) admit(size, total int) error {
 	if total > variable.MaxPacketBytes {
 		return sqlerr.PacketTooLarge.New("Got a packet bigger than 'max_allowed_packet' bytes (%d)", variable.MaxPacketBytes)
+	} else if p.largest > 0 && int64(total) > p.largest {
+		return sqlerr.PacketTooLarge.New("Got a packet bigger than this node's --memory allows (%d bytes)", p.largest)
 	} else if total <= quota.FreePacketBytes || size == 0 {
 		return nil
 	}

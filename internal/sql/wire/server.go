@@ -44,6 +44,8 @@ type Config struct {
 	// PacketBytes bounds the large packets that are being read or acted on, over
 	// all connections. A few more packets may be on top of it: see quota.Packets.
 	PacketBytes int64
+	// LargestPacket, unless it is zero, bounds one packet, which is copied a few times.
+	LargestPacket int64
 	// SpareBytes, if it is not nil, says how much more they may take at the moment.
 	SpareBytes     func() int64
 	MaxConnections int
@@ -119,6 +121,7 @@ func (s *Server) admit(conn net.Conn) *client {
 	sock.leaveLobby = s.lobby.Enter(sock)
 	s.lobby.SpareFiles(quota.FilesInUse(conn), quota.FileLimit())
 	c.packets = newPackets(sock, sock.closed, s.budget)
+	c.largest = s.cfg.LargestPacket
 	c.reply.stream = c.streamBatch
 	s.clients.Store(c, nil)
 	s.connected.Add(1)
