@@ -37,15 +37,11 @@ func (s *Store) enterName(ctx context.Context, name string, id base.DatabaseID) 
 type Naming map[string]Periods
 
 // following returns what is known from an earlier Naming, which was true up to known, and from n, which is
-// true after forgotten. A database that had a name at both of those times is taken to have had it in between.
+// true after forgotten. Of the times in between nothing is known: a name may have gone, and come back.
 func (n Naming) following(earlier Naming, known, forgotten base.Timestamp) Naming {
 	all := Naming{}
 	for name, periods := range earlier {
-		until := min(known, forgotten)
-		if n[name].Hold(forgotten + 1) {
-			until = forgotten
-		}
-		all.add(name, periods, Period{0, until})
+		all.add(name, periods, Period{0, min(known, forgotten)})
 	}
 	for name, periods := range n {
 		all.add(name, periods, Period{forgotten + 1, End})

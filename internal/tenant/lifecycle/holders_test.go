@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/version"
@@ -174,5 +175,33 @@ func TestTheLastRosterOfRelease030IsNotTrustedForLaterTimes(t *testing.T) {
 		r.runBackup("", "shop", toTheEnd)
 		r.cluster("", at, "accounts and settings at .* are not known")
 		r.cluster("", backup.End, "^$")
+	})
+}
+
+func TestATimeWhoseHoldersWereForgottenBetweenTwoRoundsNeedsAnID(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		green := r.create("green").ID()
+		swap := func() {
+			for _, names := range [][2]string{{"shop", "aside"}, {"green", "shop"}, {"aside", "green"}} {
+				r.must(r.Rename(r.ctx, names[0], "", names[1], false))
+			}
+		}
+		r.say("shop", "blue")
+		before := later()
+		r.runBackup("", "", toTheEnd)
+		swap()
+		r.say("shop", "green")
+		swapped := later()
+		swap()
+		for len(r.state().Formers()) > 0 {
+			time.Sleep(time.Minute)
+		}
+		since := r.say("shop", "blue again")
+		r.runBackup("", "", toTheEnd)
+		r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: swapped})), backup.ErrRefused)
+		r.recovered(lifecycle.RecoveryRequest{Database: green.String(), At: swapped}, "green")
+		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: before}, "blue")
+		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: since}, "blue again")
 	})
 }
