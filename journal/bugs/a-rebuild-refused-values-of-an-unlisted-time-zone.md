@@ -9,4 +9,4 @@
 - **Test.** `TestARebuildGivesWhatANewRowOfTheSameWriterWouldHave` in `storage`.
 - **Cost.** A row that no fixed offset explains is evaluated up to 357 times. The list needs a new name when a zone's clocks part from all others.
 - **Left open.** The rebuild still stops for a writer at an offset that no place has, such as `+05:20`. To try every minute would keep a count of minutes that is wrong by one, with no error.
-  It also stops at a wrong `TIMESTAMP` made from text with an offset, though every zone gives the same instant. Both are a known issue.
+  It also stopped at a wrong `TIMESTAMP` made from text with an offset. That is now corrected if every zone gives the same instant: `TestARebuildCorrectsATimestampMadeFromTextWithAnOffset`.

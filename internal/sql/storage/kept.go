@@ -131,7 +131,11 @@ func (g *regeneration) keepIfSomeZoneGives(ordinal int, stored any) (kept bool, 
 		} else if i == 0 {
 			first = v
 		}
-		alike = alike && ok && !readText && !differ(g.env.Ctx, first, v)
+		if readText { // which names one more instant
+			instants++
+			alike = alike && types.IsTimestampType(column.Type)
+		}
+		alike = alike && ok && !differ(g.env.Ctx, first, v)
 	}
 	if alike {
 		return false, nil

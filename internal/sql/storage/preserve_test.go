@@ -221,3 +221,13 @@ func TestARebuildAcceptsAMisfitOnlyIfTheRowHasItAlready(t *testing.T) {
 	f.exec("update t set n = 1 where id = 2", "alter table t comment ''")
 	f.expect("select group_concat(g order by id) from t", "127,3")
 }
+
+// Release 0.1.0 took the reading in UTC for one in the writer's zone.
+func TestARebuildCorrectsATimestampMadeFromTextWithAnOffset(t *testing.T) {
+	f := newStaleFixture(t, "Europe/Berlin", "timestamp", "left(s, 19)", "`s`")
+	f.exec("alter table t comment ''")
+	f.expect("select cast(g as char) from t", "2027-01-01 18:00:00")
+	f.exec("set time_zone = 'Europe/Berlin'")
+	f.expect("insert into t (id) values (2)", "error 1062")
+	f.verify()
+}
