@@ -23,3 +23,16 @@ It also kept a dead connection for longer, which failed TestABadConnectionIsGive
 
 Each commit starts with short deadlines again, and its hedges fill the queue for minutes before any times out. The longer deadlines would also delay the end of every ordinary outage, so none was kept.
 A fix needs the log to estimate the link's bandwidth before it hedges.
+
+**Many databases stall on a wider link.** An independent tester gave 16 databases a writer each, with rows of 60 KB, on a link of 1 Mbit/s. We built turns for the whole node:
+once logs are overdue, each sends one large try at a time, and the number that run together grows and halves as in TCP.
+
+| attempt | commits in each 20 s |
+|---|---|
+| none | 2, 17, 0, 0, 0, 2 |
+| turns, once two logs are overdue | 1, 18, 0, 0, 0, 0 |
+| turns, once one is | 2, 16, 14, 0, 1, 5 |
+| that, with no shared log | 16, 7, 9, 1, 0, 0 |
+
+The first guess was wrong, since the databases shared one log. The second doubled the commits and still stalled, so it was not kept. A trace showed that archives and packs of under 256 KiB, and their hedges,
+also fill the link and time out together. The shared log is then replaced for want of archives, and all 16 write their packs at once. A fix must bound all the bytes in flight, and not only the log's.
