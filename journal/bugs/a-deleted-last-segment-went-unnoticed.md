@@ -22,6 +22,9 @@ A review pointed out that the argument below shows only a cost, where a single o
 - **Cost**, worked out. One PUT for each commit that no other follows within half a second: $13 a month at one such commit a second, and about twice that at most, for each log. It counts against the pace. No commit waits for it, and a busy or idle log sends none.
 - **Tests.** `internal/engine/db/closing_test.go`.
 
+A shared log's closing segment also lists its members' ends. So if the last segment with commits is ruined, only the databases that had commits in it stay shut.
+If the very last object is ruined, all stay shut until it is put back or given up. A segment with a neighbour's commit and one without can be ruined to the same bytes, so to open the neighbour could lose that commit. Giving up a closing segment loses nothing.
+
 ## What remains
 
 If there is no closing segment yet, or that is deleted too, a successor that knows nothing cannot notice. Take two histories. In one the owner dies just before it sends its last segment. In the other the segment lands, its commits are acknowledged, the owner dies, and the segment is deleted.

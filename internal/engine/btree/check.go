@@ -126,11 +126,7 @@ func (c checker) check(ctx context.Context, subtrees []subtree) error {
 	if c.handOff != nil && subtrees[0].root.Level <= 1 {
 		return c.handOff(subtrees)
 	}
-	roots := make([]Root, len(subtrees))
-	for i, s := range subtrees {
-		roots[i] = s.root
-	}
-	nodes, err := c.readAll(ctx, c.reader, roots, c.use)
+	nodes, err := c.readAll(ctx, c.reader, topsOf(subtrees), c.use)
 	if err != nil {
 		return err
 	}
@@ -176,16 +172,14 @@ func (c checker) prefetchDeltas(ctx context.Context, nodes []node) error {
 // checkNode checks one page, and appends its children to below.
 func (c checker) checkNode(ctx context.Context, n node, s subtree, below []subtree) ([]subtree, error) {
 	if n.Level() > 0 {
-		children, err := c.children(n)
+		children, err := c.subtreesOf(n, s.bounds)
 		if err != nil {
 			return nil, err
 		}
 		if err := c.checkDeltas(ctx, n, s.bounds); err != nil {
 			return nil, err
 		}
-		for i, child := range children {
-			below = append(below, subtree{child, n.Key(i), n.bounds(s.bounds, i)})
-		}
+		below = append(below, children...)
 	}
 	if err := s.describes(n); err != nil {
 		return nil, c.pages.Corrupted(n.at, err)

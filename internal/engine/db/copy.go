@@ -77,11 +77,12 @@ func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp,
 		first.Checkpoint, err = d.env.replayInto(ctx, d.log, d.replaySizes(), first, newID, route, progress)
 		return d.unlessReplaced(ctx, err)
 	}
-	avoid := d.packsToAvoid(ctx)
-	err := replayAvoiding(avoid)
-	if base.IsCorruption(err) && len(avoid) > 0 { // the long way round needs objects that the short one may not
+	detours, err := d.detours(ctx, at, retention)
+	for _, avoid := range detours { // a long way round needs objects that a shorter one may not
+		if err = replayAvoiding(avoid); !base.IsCorruption(err) || len(avoid) == 0 {
+			break
+		}
 		d.logger.Warn("a restore cannot make the corrupt pages anew, so the copy may share them", "err", err)
-		err = replayAvoiding(nil)
 	}
 	if err != nil {
 		return base.Commit{}, err

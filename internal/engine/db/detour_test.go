@@ -10,8 +10,7 @@ import (
 )
 
 // Two leaves are corrupt. The database has long since replaced one, so no read meets it, but the way round the other starts from it.
-func TestKnownBugARestoreDoesNotTradeOneCorruptPageForAnother(t *testing.T) {
-	// Shows as: a scan of the copy gave ... corrupt
+func TestARestoreDoesNotTradeOneCorruptPageForAnother(t *testing.T) {
 	inWorld(t, func(w *world) {
 		t, reader := newTable(w), w.env("reader")
 		pages := pack.NewStore(reader.Store, reader.Cache, t.DB.Log().Lineage)
