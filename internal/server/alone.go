@@ -46,6 +46,13 @@ func (p *Process) standAlone(cfg hosting.Config) {
 	ctx, stop := context.WithCancel(context.Background())
 	p.onClose(stop)
 	go p.standBy(ctx)
+	ousted, oust := context.WithCancelCause(context.Background())
+	p.soloOusted = ousted
+	go func() {
+		if err := solo.CompareStores(ctx, standbyEvery); err != nil {
+			oust(err)
+		}
+	}()
 }
 
 // standBy has a node that was replaced while it ran ask for its turn again. It is not ready, so no client will.

@@ -118,6 +118,7 @@ type Process struct {
 	cluster          *cluster.Cluster    // nil if it serves alone
 	suspensions      *suspension.Monitor // likewise
 	solo             *takeover.Solo      // nil if it is in a cluster
+	soloOusted       context.Context     // likewise
 	spares           *takeover.Spares
 	host             host // the cluster, or else the node
 	system           *system.Cache
@@ -193,7 +194,7 @@ func (p *Process) Close() {
 // Ousted ends if the node must be closed, because it has a copy of its cluster's store. Its cause says so.
 func (p *Process) Ousted() context.Context {
 	if p.cluster == nil {
-		return context.Background()
+		return cmp.Or(p.soloOusted, context.Background())
 	}
 	return p.cluster.Ousted()
 }

@@ -161,7 +161,7 @@ func (p *Prover) compare(id rpc.ID) error {
 }
 
 func mismatch(id rpc.ID) error {
-	return fmt.Errorf("cannot work with node %s, as one of the two has a copy of the other's store: %w", id.Address(), ErrWrongStore)
+	return fmt.Errorf("cannot work with node %s, as one of the two has a copy of the other's store: %w and VARVE_CLUSTER_SECRET", id.Address(), ErrWrongStore)
 }
 
 // tell returns the other's family.

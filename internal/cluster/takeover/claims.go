@@ -23,6 +23,7 @@ import (
 //
 //	GET URL/ID   204 if it serves that database, and otherwise 404
 //	GET URL      the ids of the databases that it has open, as JSON
+//	PUT URL/probe/NAME   201 if it has created that probe, and 409 if its store had it: see CompareStores
 
 const (
 	// askLimit is how long a claimant has to answer. It leaves time for an idle
@@ -66,6 +67,13 @@ func ServeClaims(mux *http.ServeMux, n *hosting.Node, env *db.Env) *Spares {
 			http.NotFound(w, r)
 		}
 	})
+	mux.HandleFunc("PUT /claims/{owner}/probe/{name}", func(w http.ResponseWriter, r *http.Request) {
+		if isMine(r) {
+			answerContest(w, r, env.Store)
+		} else {
+			http.NotFound(w, r)
+		}
+	})
 	return spares
 }
 
@@ -83,21 +91,21 @@ func keeps(ctx context.Context, n *hosting.Node, env *db.Env, id base.DatabaseID
 }
 
 func askServes(ctx context.Context, ownerURL string, id base.DatabaseID) failover.Answer {
-	status, _, err := get(ctx, ownerURL+"/"+id.String(), askLimit)
+	status, _, err := ask(ctx, http.MethodGet, ownerURL+"/"+id.String(), askLimit)
 	return failover.AnswerOf(status == http.StatusNoContent, err)
 }
 
 // askOpen returns false if the node does not say which databases it has open. Release 0.1.0 does not.
 func askOpen(ctx context.Context, ownerURL string) (ids []base.DatabaseID, ok bool) {
-	status, body, err := get(ctx, ownerURL, listLimit)
+	status, body, err := ask(ctx, http.MethodGet, ownerURL, listLimit)
 	ok = err == nil && status == http.StatusOK && json.Unmarshal(body, &ids) == nil
 	return ids, ok
 }
 
-func get(ctx context.Context, url string, limit time.Duration) (status int, body []byte, _ error) {
+func ask(ctx context.Context, method, url string, limit time.Duration) (status int, body []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
 		return 0, nil, err
 	}
