@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db"
@@ -204,10 +205,8 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	process, err := server.Start(ctx, cfg)
 	if errors.Is(err, context.Canceled) {
 		return nil
-	} else if errors.Is(err, objstore.ErrNotAtomic) || errors.Is(err, objstore.ErrBadListing) {
-		return advise(err, askDoctor)
 	} else if err != nil {
-		return err
+		return adviseOnStart(err)
 	}
 	fmt.Fprintf(out, "varve: serving MySQL on %v and HTTP on %v\n", process.MySQLAddr, process.HTTPAddr)
 	select {
@@ -215,6 +214,15 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	case <-process.Ousted().Done():
 	}
 	return errors.Join(stopInTime(process.Close), context.Cause(process.Ousted()))
+}
+
+func adviseOnStart(err error) error {
+	if errors.Is(err, objstore.ErrNotAtomic) || errors.Is(err, objstore.ErrBadListing) {
+		return advise(err, askDoctor)
+	} else if base.IsCorruption(err) {
+		return advise(err, `Put the object back. Otherwise start a node on a new store, and run "varve recover" from a backup, or by ID from this store. See docs/corruption.md.`)
+	}
+	return err
 }
 
 // stopLimit keeps a node within the 90 s that it has to end in. Each step of stopping has a limit, but

@@ -157,6 +157,9 @@ func (h historian) windows(ctx context.Context, args []string) (rows [][]string,
 		if w.Dropped {
 			state = "dropped"
 		}
+		if w.Corrupt {
+			state += ",corrupt"
+		}
 		rows = append(rows, []string{w.Name, w.ID.String(), state, w.Retention.String(), w.Earliest.String(), w.Latest.String()})
 	}
 	return rows, err

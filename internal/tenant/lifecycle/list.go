@@ -17,6 +17,7 @@ import (
 type Window struct {
 	system.Database
 	Dropped          bool
+	Corrupt          bool // its newest manifest is, so it can be restored to no time
 	Retention        time.Duration
 	Earliest, Latest base.Timestamp
 }
@@ -52,6 +53,9 @@ func (s *Manager) Windows(ctx context.Context, name string) ([]Window, error) {
 		w.Retention = state.Retention(w.ID, s.Retention)
 		group.Go(func() (err error) {
 			w.Earliest, err = s.earliest(ctx, w.ID, w.Retention)
+			if name == "" && base.IsCorruption(err) { // which must not hide the other databases
+				w.Corrupt, w.Earliest, err = true, w.Latest, nil
+			}
 			if w.Earliest > w.Latest { // a drop's end outlives its beginning
 				w.Latest = max(w.Latest, dropEnds[w.ID])
 			}

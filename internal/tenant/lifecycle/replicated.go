@@ -82,6 +82,8 @@ func (s *Manager) findReplicated(ctx context.Context, store *backup.Store, r Rec
 	}
 	state, names, err := replicatedSystem(ctx, store, backup.End)
 	switch here := s.System.Last().ClusterVersion(); {
+	case base.IsCorruption(err):
+		return s.findNameless(ctx, store, r, into, err)
 	case err != nil:
 		return err
 	case state.ClusterVersion() > here || state.ClusterVersion() < version.OldestServed:
@@ -90,18 +92,33 @@ func (s *Manager) findReplicated(ctx context.Context, store *backup.Store, r Rec
 	source, err := find(state, r.Database, r.At)
 	if err = cmp.Or(err, checkFound(state, r.Database, r.At)); err != nil && source.ID.UnmarshalText([]byte(r.Database)) != nil { // its name may not have been replicated
 		return fmt.Errorf("%w%s", err, strings.Join(append([]string{""}, lostChanges(names, r.At)...), "; "))
-	} else if err := checkNotSystem(source.ID); err != nil {
-		return err
 	}
-	found, err := salvage.Find(ctx, salvage.Search{Store: store.Whole, Cache: s.Env.Cache, DB: source.ID, At: r.At, Switches: s.Switches})
-	if err != nil {
-		return err
-	}
-	into.From, into.Route, into.Tail, into.Origin.Replica = found.Newest, &found.Route, found.Tail, true
 	into.result, into.settings = Recovered{Source: source.ID, Grants: s.Grants(state, source.Name)}, state.Settings(source.ID)
 	if r.Database != source.ID.String() {
 		into.result.Lacks = lostChanges(names, r.At)
 	}
+	return s.salvageSource(ctx, store, r, into)
+}
+
+// findNameless is findReplicated for a bucket whose system database is corrupt, and whose cluster version is therefore unknown.
+func (s *Manager) findNameless(ctx context.Context, store *backup.Store, r RecoveryRequest, into *recoverable, cause error) error {
+	if into.result.Source.UnmarshalText([]byte(r.Database)) != nil || s.System.Last().ClusterVersion() < version.Latest {
+		return fmt.Errorf("%w: its names are lost, so recover each database by its ID, on a cluster that has had varve upgrade (%v)", backup.ErrRefused, cause)
+	}
+	into.result.Lacks = []string{fmt.Sprintf("its settings and grants are lost, since %v", cause)}
+	return s.salvageSource(ctx, store, r, into)
+}
+
+// salvageSource finds what a replicated bucket has of into.result.Source.
+func (s *Manager) salvageSource(ctx context.Context, store *backup.Store, r RecoveryRequest, into *recoverable) error {
+	if err := checkNotSystem(into.result.Source); err != nil {
+		return err
+	}
+	found, err := salvage.Find(ctx, salvage.Search{Store: store.Whole, Cache: s.Env.Cache, DB: into.result.Source, At: r.At, Switches: s.Switches})
+	if err != nil {
+		return err
+	}
+	into.From, into.Route, into.Tail, into.Origin.Replica = found.Newest, &found.Route, found.Tail, true
 	if found.Obstacle != "" && r.At == backup.End {
 		into.result.Lacks = append(into.result.Lacks, fmt.Sprintf("commit %d is lost, since %s; so are the later ones, of which the last known is number %d, at %v",
 			found.Last.Seq+1, found.Obstacle, found.Known.Seq, found.Known.Time))
