@@ -62,7 +62,9 @@ Whatever confirms a lease without saying that it has waited, as a job, a backup 
 - **Two peers are read every 250 ms**, though only the first is asked. A new witness can time nothing that began before its first reading. Without a second, the death of the first would void the cached accounts, just when it may have taken the system database with it.
 - **A peer on the same machine is passed over.** Its reading of the time since boot falls between the asker's own two. A cluster on loopback is excepted.
 - **The store is asked** after 50 ms of silence from each peer, at most 20 times a second. Every reply's date can begin a timing. If it tells no date, or its dates go back, only a slot that is sent afterwards counts.
-- **Statements that arrive in one read of the socket** share a question, so a pipeline still shares its waits.
+- **With a peer, each statement asks, and each commit asks again.** At first they all shared their packet's question. An independent tester froze a node during a `LOAD DATA`, which then committed after `DROP USER` had returned.
+- **With none, statements that arrive in one read of the socket** share a question, so a pipeline still shares its waits. Such a node answers nothing during an outage, not even a login or `SELECT 1`.
+- **Only an answer makes a node alone.** At first silent peers did, and the same tester read for a whole lease on a node whose network came back late.
 - **Locks.** Once a witness has shown a freeze of over 2 s, the next statement of a holder confirms its locks' leases. In a cluster the holder of a named lock is disconnected, since a rival's claim may have come and gone.
 - **A `file://` store needs no witness**, as its successor would be on the same machine.
 

@@ -92,7 +92,7 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "most that the disk cache may take")
 	flags.Var((*byteSize)(&options.SpillBytes), "spill-size", "most that the temporary files of sorts and joins may take under --cache-dir; one database gets half")
 	flags.Var((*byteSize)(&options.MemoryBytes), "memory", "memory to stay within, caches included")
-	flags.DurationVar(&options.Options.Lease, "lease", 2*time.Second, "how long reads go on without the store, and so how long a failover waits")
+	flags.DurationVar(&options.Options.Lease, "lease", 2*time.Second, "how long reads go on without the store, on a node that has a peer, and so how long a failover waits")
 	options.Retention = system.DefaultRetention
 	flags.Var((*retentionFlag)(&options.Retention), "retention", "how far back databases can be restored; a new store records it, and then only \"varve retain\" changes it")
 	// Gain: a store that a build before release 0.2.0 wrote can be served.

@@ -23,7 +23,7 @@ type Panel struct {
 	next   atomic.Pointer[Question]
 	latest atomic.Pointer[account] // of the last question that was answered
 	peers  atomic.Pointer[[]*Witness]
-	quick  atomic.Bool
+	alone  atomic.Bool  // see Alone
 	thawed atomic.Int64 // an Instant
 	wake   chan struct{}
 }
@@ -131,8 +131,8 @@ func (p *Panel) Check(ctx context.Context) error {
 	return nil
 }
 
-// Quick reports whether a peer is answering, so that a question does not cost a trip to the store.
-func (p *Panel) Quick() bool { return p != nil && p.quick.Load() }
+// Alone reports whether there was no peer at the last answer, so that each question costs a trip to the store. Silence does not make it so.
+func (p *Panel) Alone() bool { return p != nil && p.alone.Load() }
 
 // Horizon returns the earliest instant that was less than age old, by the witness's clock, at the last answer.
 func (p *Panel) Horizon(age time.Duration) Instant {
@@ -215,7 +215,6 @@ func (s *sitting) proceed(ctx context.Context) time.Duration {
 			return left
 		}
 	}
-	s.quick.Store(w != s.store)
 	if q := s.next.Load(); q.wanted.Load() && (w != s.store || w.asking < maxStoreQuestions) {
 		s.open = append(s.open, s.next.Swap(newQuestion(q.number+1)))
 	}
@@ -253,6 +252,7 @@ func (s *sitting) takeIn(a answer) {
 	case a.err != nil:
 		a.to.atStore = a.to.atStore && a.from != s.store
 	default:
+		s.alone.Store(len(*s.peers.Load()) == 0)
 		if before := s.latest.Swap(&a.account); before == nil || a.thawed >= before.last.asked { // or else another witness saw nothing
 			s.thawed.Store(int64(a.thawed))
 		}

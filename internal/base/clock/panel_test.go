@@ -115,6 +115,8 @@ func TestSilenceConfirmsNothing(t *testing.T) {
 		}
 		if c.holds(began) {
 			c.Error("a lease holds though nobody answers")
+		} else if c.Alone() {
+			c.Error("open transactions would not wait")
 		}
 		c.store.silent.Store(false)
 		if !c.holds(c.beginLease()) {

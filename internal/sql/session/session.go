@@ -46,7 +46,7 @@ type Conn struct {
 	AwaitHangUp func()
 	// Overtaken is for such a client too. It reports whether an interruption arrived ahead of the running statement.
 	Overtaken func() bool
-	// Arrival, if it is not nil, returns that of the running statement. Statements that were sent together then share one question.
+	// Arrival, if it is not nil, returns that of the running statement. Statements that were sent together then share a trip to the store.
 	Arrival func() *clock.Question
 	// Pipelines reports whether the client may have sent another command, without waiting for the running one's reply.
 	Pipelines func() bool

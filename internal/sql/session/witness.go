@@ -25,7 +25,7 @@ func (e *Engine) SyncForLogin(ctx context.Context) error {
 
 func (s *Session) noteArrival() {
 	s.arrival = s.engine.Witnesses().Arrival()
-	if s.conn.Arrival != nil {
+	if s.conn.Arrival != nil && s.engine.Witnesses().Alone() {
 		s.arrival = s.conn.Arrival()
 	}
 }
@@ -50,6 +50,9 @@ func (s *Session) allowForFreezes(ctx context.Context, req *request) error {
 // confirmName returns a base.ErrNotCommitted unless the main database still has its name. It brings the accounts up to date too.
 func (tx *txnManager) confirmName() error {
 	ctx := tx.process.Context()
+	if panel := tx.engine.Witnesses(); !panel.Alone() { // the statement may have run through a freeze
+		tx.arrival = panel.Arrival()
+	}
 	if err := tx.awaitWitness(ctx, true); err != nil {
 		return fmt.Errorf("%w: %v", base.ErrNotCommitted, err)
 	}
@@ -61,7 +64,7 @@ func (tx *txnManager) confirmName() error {
 func (c *core) awaitWitness(ctx context.Context, withinTransaction bool) error {
 	if c.arrival.Answered() {
 		return nil
-	} else if panel := c.engine.Witnesses(); withinTransaction && !panel.Quick() {
+	} else if panel := c.engine.Witnesses(); withinTransaction && panel.Alone() {
 		panel.Ask(c.arrival)
 		return nil
 	}
