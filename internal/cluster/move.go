@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -48,6 +49,8 @@ type adoption struct {
 	DB        base.DatabaseID
 	Pinned    bool
 	WarmLimit time.Duration
+	// StoreTimeout, unless it is zero, is how long the target's reads may stall before it gives the move up.
+	StoreTimeout time.Duration `json:",omitempty"`
 	// Relieves is the owner, if the move is the balancer's and no operator's.
 	Relieves rpc.ID `json:",omitempty"`
 }
@@ -163,7 +166,7 @@ func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.Databas
 // Move returns when a database is open on target. It then stays there until it
 // is moved again, closed as idle, or that node fails or drains.
 func (c *Cluster) Move(ctx context.Context, id base.DatabaseID, target rpc.ID) error {
-	_, err := adopt.CallWhenHeard(ctx, c.Peers, target, adoption{DB: id, Pinned: true, WarmLimit: warmLimit})
+	_, err := adopt.CallWhenHeard(ctx, c.Peers, target, adoption{DB: id, Pinned: true, WarmLimit: warmLimit, StoreTimeout: system.GivenStoreTimeout(ctx)})
 	if err == nil {
 		c.awaitListing(ctx, id, target)
 	}
@@ -188,7 +191,7 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 		return err
 	}
 	if c.Opened(a.DB) == nil {
-		done, err := c.Standbys.Warm(ctx, a.DB, a.WarmLimit)
+		done, err := c.warm(ctx, a)
 		defer done()
 		if err == nil {
 			err = c.askToQuiesce(ctx, a, c.Locate(a.DB))
@@ -224,6 +227,23 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 		c.pin(ctx, a.DB)
 	}
 	return err
+}
+
+// warm is Standbys.Warm within a.StoreTimeout.
+func (c *Cluster) warm(ctx context.Context, a adoption) (done func(), err error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		for a.StoreTimeout > 0 && clock.Sleep(ctx, a.StoreTimeout) == nil {
+			if max(c.env.Store.Silence(), c.env.Store.ReadStall()) > a.StoreTimeout/2 {
+				giveUp(txn.ErrStoreTimeout)
+			}
+		}
+	}()
+	if done, err = c.Standbys.Warm(ctx, a.DB, a.WarmLimit); err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return done, err
 }
 
 var errOverruled = errors.New("it is no longer to be moved")
