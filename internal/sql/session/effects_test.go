@@ -39,6 +39,7 @@ func TestAStatementHasEachOfItsEffectsOnce(t *testing.T) {
 		"commit":            {"create procedure p() insert into u values (1) | call p() | select count(*) from u", "1"},
 		"earlier work":      {"create procedure p() begin select count(*) into @n from u; rollback; end | begin | insert into u values (1) | call p() | select @n", "1"},
 		"own transaction":   {"create procedure p() begin start transaction; insert into u values (1); end | call p() | insert into u values (2) | commit | select sum(v) from u", "3"},
+		"after a read":      {"create procedure p() begin do (select count(*) from u); start transaction; insert into u values (1); end | call p() | commit | select sum(v) from u", "1"},
 		"named lock":        {"select get_lock('l', 0) | select release_all_locks()", "1"},
 		"account":           {"create user once | select count(*) from mysql.user where user = 'once'", "1"},
 		"dropped database":  {"create database e | drop database e | select count(*) from information_schema.schemata where schema_name = 'e'", "0"},
