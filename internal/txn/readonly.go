@@ -12,11 +12,15 @@ import (
 // store. Nor may it show the commit, which may never be durable. A read-only transaction therefore takes every
 // commit whose time has come, and each of its reads waits for just those commits that changed what it uses.
 
+// NoMoment is the Moment of a snapshot that was taken after the clock was set back. Other databases would lack commits as of its time.
+const NoMoment base.Timestamp = 1
+
 // Moment returns a time as of which the database is the transaction's snapshot. It is zero without Options.Dated, and before the first read.
 func (t *Txn) Moment() base.Timestamp { return t.moment }
 
 // startDated takes the snapshot and reads the clock with no commit in between.
 func (t *Txn) startDated() error {
+	behind := t.m.db.ClockIsBehindCommits()
 	t.m.commitMu.Lock()
 	defer t.m.commitMu.Unlock()
 	snap, err := t.m.db.Latest()
@@ -28,6 +32,9 @@ func (t *Txn) startDated() error {
 	}
 	snap.MakeLasting()
 	t.snap, t.moment = snap, max(t.m.db.Last().Time, base.TimestampOf(t.m.db.Wall())-1) // the next commit may get the present microsecond
+	if behind {
+		t.moment = NoMoment
+	}
 	return nil
 }
 

@@ -160,11 +160,11 @@ func (s *Store) manifests(id base.DatabaseID) manifests {
 }
 
 // withEdition returns what follows m, with a new edition that covers a period.
-func (m *Manifest) withEdition(edition *manifest.Manifest, covers Period, retention time.Duration) Manifest {
+func (m *Manifest) withEdition(edition *manifest.Manifest, covers Period, now base.Timestamp, retention time.Duration) Manifest {
 	next := *m
 	covers.Until = max(covers.Until, m.Periods.Until())
 	next.Latest, next.Retention, next.Retired, next.Dead = edition, retention, nil, nil
-	next.Periods = m.Periods.with(covers, base.TimestampOf(covers.Until.Time().Add(-retention)))
+	next.Periods = m.Periods.with(covers, base.TimestampOf(now.Time().Add(-retention)))
 	switch horizon := next.Periods[0].From; {
 	case m.Latest == nil:
 	case m.Periods.Until() >= horizon && edition.Horizon > max(horizon, m.Latest.Horizon, m.Previous.Until):

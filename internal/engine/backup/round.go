@@ -37,7 +37,9 @@ type Source interface {
 // Cut is a state of a database that has every commit up to a time.
 type Cut struct {
 	State
-	Until   base.Timestamp
+	Until base.Timestamp
+	// Sure is a time that has come, from which retention is counted. Until may be that of a commit by a wrong clock.
+	Sure    base.Timestamp
 	Release func()
 	// Naming, unless it is nil, was read after Until. It may be wrong about the times up to Forgotten.
 	Naming    Naming
@@ -231,7 +233,7 @@ func (r *round) draft(ctx context.Context, cut Cut, landmark *manifest.Manifest)
 		covers.From = min(max(covers.From, landmark.Written), covers.Until) // when the database was created
 	}
 	retention := cmp.Or(r.Request.Retention, max(cmp.Or(r.last.Retention, r.AtFirst), r.AtLeast))
-	next = r.last.withEdition(editionOf(cut.Manifest), covers, retention)
+	next = r.last.withEdition(editionOf(cut.Manifest), covers, cut.Sure, retention)
 	next.Description = r.Description
 	if r.Dropped {
 		next.Grants = r.last.Grants

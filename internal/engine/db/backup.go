@@ -21,10 +21,11 @@ const notesEvery = 10 * time.Minute
 // Cut archives every commit so far, and holds the history of the manifest that says so.
 // An idle database is not closed meanwhile, since the hold would end with it.
 func (d *DB) Cut(ctx context.Context) (backup.Cut, error) {
-	if _, err := d.env.CheckClock(); err != nil {
+	now, err := d.env.sureTime()
+	if err != nil {
 		return backup.Cut{}, notCommitted(err)
 	}
-	until := base.TimestampOf(d.env.Clock.Wall()) - 1 // before every commit that Last leaves out
+	until := base.TimestampOf(now) - 1 // before every commit that Last leaves out
 	if err := d.Confirm(ctx, d.Last().Seq); err != nil {
 		return backup.Cut{}, err
 	}
@@ -40,7 +41,7 @@ func (d *DB) Cut(ctx context.Context) (backup.Cut, error) {
 	if err != nil {
 		return backup.Cut{}, err
 	}
-	return backup.Cut{State: state, Until: max(until, state.Manifest.Archived.Time), Release: release}, nil
+	return backup.Cut{State: state, Until: max(until, state.Manifest.Archived.Time), Sure: until, Release: release}, nil
 }
 
 // holdHistory keeps the collector from all that the current manifest's history needs, and from more, until release.

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/wal"
 )
 
 // Commit times never go back, so one from a clock that is ahead would spoil the times of
@@ -64,4 +68,57 @@ func (e *Env) checkClockIsFresh() error {
 // awaitTime waits until the clock has reached a time that is no further ahead than it may be out.
 func (e *Env) awaitTime(ctx context.Context, at base.Timestamp) error {
 	return clock.Sleep(ctx, min(at.Time().Sub(e.Clock.Wall()), clock.MaxError))
+}
+
+// stepTrial is how long a step forward must last to be believed, if no store can bear it out.
+const stepTrial = 24 * time.Hour
+
+// unstepped is the time of day, less any step forward that is still on trial.
+type unstepped struct {
+	mu      sync.Mutex
+	wall    time.Time // at the instant at
+	at      clock.Instant
+	stepped clock.Instant // when the step was first seen, or zero
+}
+
+func (u *unstepped) read(c clock.Clock) time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	before, wall, after := c.Now(), c.Wall().Round(0), c.Now() // so that a pause is no step
+	if carried := u.wall.Add(after.Sub(u.at)); !u.wall.IsZero() && wall.Sub(carried) > clock.Tolerance {
+		if u.stepped == 0 {
+			u.stepped = after
+		}
+		if after.Sub(u.stepped) < stepTrial {
+			return carried
+		}
+	}
+	u.wall, u.at, u.stepped = wall, before, 0
+	return wall
+}
+
+// sureTime returns a time of day that has come, even if the clock has just been set ahead.
+func (e *Env) sureTime() (time.Time, error) {
+	if vouched, err := e.CheckClock(); vouched || err != nil {
+		return e.Clock.Wall(), err
+	}
+	return e.unstepped.read(e.Clock), nil
+}
+
+// ClockIsBehindCommits reports whether any database of this node may have acknowledged a commit whose time has yet to come.
+func (d *DB) ClockIsBehindCommits() bool {
+	e := d.env
+	e.mu.Lock()
+	open := slices.Collect(maps.Keys(e.open))
+	e.mu.Unlock()
+	var latest base.Timestamp
+	for _, other := range open {
+		last := other.writer.Last()
+		if other.Visible() < last.Seq {
+			last.Time = base.TimestampOf(last.Time.Time().Add(-wal.LongestLead))
+		}
+		latest = max(latest, last.Time)
+	}
+	e.former.review(e.Store.Clock(), func(s *formerStint) { latest = max(latest, s.last) })
+	return latest.Time().Sub(e.Clock.Wall()) > time.Millisecond // commits of one instant are a microsecond apart
 }

@@ -79,6 +79,7 @@ type Env struct {
 	viewProgress atomic.Pointer[chan struct{}] // closed and replaced by noteViewProgress
 	landmark     atomic.Value                  // a string
 	former       formerStints
+	unstepped    unstepped
 
 	mu   sync.Mutex
 	open map[*DB]struct{}
@@ -95,6 +96,7 @@ func NewEnv(cfg EnvConfig) *Env {
 	e := &Env{
 		EnvConfig: cfg, open: make(map[*DB]struct{}),
 	}
+	e.unstepped.read(e.Clock)
 	e.witness = new(wal.Witness)
 	e.Stores = backup.NewStores(cfg.OpenStore, cfg.Cache, cfg.Clock)
 	e.sharedLogs = sharedlog.NewReader(cfg.Store, cfg.Clock, e.witness)

@@ -69,6 +69,13 @@ func TestALateSegmentOfASharedLogLeavesADoubtInEachMember(t *testing.T) {
 			node.dbs = append(node.dbs, dbtest.OpenIn(s.t, node.Env, tenantID(i), db.Options{}))
 		}
 		time.Sleep(2 * time.Second)
+		for range 40 { // for long enough that the log plans a digest
+			for _, d := range node.dbs {
+				_, err := d.Append(s.prepare(d, "meanwhile"))
+				s.ok(err)
+			}
+			time.Sleep(150 * time.Millisecond)
+		}
 		var prepared []*db.Prepared
 		for _, d := range node.dbs {
 			s.set(d, "k", kv.NewValue([]byte("before")))

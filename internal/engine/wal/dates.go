@@ -29,8 +29,8 @@ import (
 const (
 	// dateGrain is for how long commits are given consecutive microseconds, and so share a wake-up.
 	dateGrain = 2 * time.Millisecond
-	// longestLead bounds what a store that is in trouble can cost the commits that it does take quickly.
-	longestLead = 250 * time.Millisecond
+	// LongestLead bounds what a store that is in trouble can cost the commits that it does take quickly.
+	LongestLead = 250 * time.Millisecond
 	// The lead is the leadPercentile of the waits of the last leadSamples segments. It is below
 	// the 99th so that the slowest commits, which clients judge by, are no slower.
 	leadPercentile, leadSamples = 92, 256
@@ -87,7 +87,7 @@ func (c *calendar) reached(o onset, now clock.Instant) bool {
 }
 
 func newCalendar(c clock.Clock, lease time.Duration) *calendar {
-	dates := &calendar{clock: c, maxLead: max(min(longestLead, lease/4)-dateGrain, 0)}
+	dates := &calendar{clock: c, maxLead: max(min(LongestLead, lease/4)-dateGrain, 0)}
 	dates.mayBeDue.Store(uint64(allCommits))
 	dates.surelyDue.Store(uint64(allCommits))
 	dates.replicasUntil.Store(int64(longAgo))
@@ -207,7 +207,7 @@ func (c *calendar) await(ctx context.Context, seq base.Seq) error {
 func (c *calendar) noteWait(wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.waits[c.waitCount%leadSamples] = uint8(min(wait, longestLead).Milliseconds())
+	c.waits[c.waitCount%leadSamples] = uint8(min(wait, LongestLead).Milliseconds())
 	c.waitCount++
 }
 
@@ -276,7 +276,7 @@ func (w *Writer) Visible() base.Seq {
 	return min(durable, w.dates.due())
 }
 
-// AwaitDate waits until the date of an appended record has come, which takes longestLead at most.
+// AwaitDate waits until the date of an appended record has come, which takes LongestLead at most.
 func (w *Writer) AwaitDate(seq base.Seq) { _ = w.dates.await(context.Background(), seq) }
 
 // WaitVisible waits until an appended record is visible. An error is

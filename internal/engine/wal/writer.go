@@ -345,7 +345,7 @@ func (w *Writer) WaitBriefly(ctx context.Context, seq base.Seq) {
 	}
 	set := w.waitSetLocked(seq)
 	if set.brief == nil {
-		set.brief, set.endBrief = context.WithTimeout(w.ctx, BriefWait-longestLead)
+		set.brief, set.endBrief = context.WithTimeout(w.ctx, BriefWait-LongestLead)
 	}
 	w.mu.Unlock()
 	select {

@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // Dump tools check the errors of statements that use rows, and ignore many others. At the end of a dump they do not
@@ -122,6 +123,10 @@ func (l *locator) atMoment(ctx *sql.Context, d *storage.Database) (*storage.Data
 		return d, nil
 	}
 	at := l.tx.moment
+	if at == txn.NoMoment {
+		l.released = true
+		return nil, sqlerr.WrongArguments.New("The dump cannot go on, since the node's clock has been set back, and has yet to reach the times of its last commits")
+	}
 	then, err := l.asOf(ctx, d, at)
 	if err == nil {
 		err = l.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: d.Name(), Past: l.pastOf(d, at)}})

@@ -2,13 +2,11 @@ package db_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db"
-	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
@@ -31,10 +29,7 @@ func TestKnownBugAQuietNodeThatDiesLeavesADoubtAboutAShortFreeze(t *testing.T) {
 
 func TestKnownBugAClockThatIsSetLeavesADoubtThoughTheStoreTellsNoTime(t *testing.T) {
 	// Shows as: the value is "after", and not "before"
-	synctest.Test(t, func(t *testing.T) {
-		s, bucket := timed{machine: clock.NewFaulty(clock.Runtime())}, simstore.NewMemory()
-		env := db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{Clock: s.machine}), Cache: dbtest.NewEnv(t, bucket).Cache})
-		s.source = &source{t: t, bucket: bucket, env: env, DB: dbtest.OpenIn(t, env, base.NewDatabaseID(), db.Options{})}
+	withoutDates(t, func(s timed) {
 		at := s.write("before") + 10_000_000
 		time.Sleep(20 * time.Second)
 		s.machine.Set(-15*time.Second, 0)
@@ -46,15 +41,15 @@ func TestKnownBugAClockThatIsSetLeavesADoubtThoughTheStoreTellsNoTime(t *testing
 	})
 }
 
-// Every clock is right. The store takes seconds to receive each request, and the owner dies before it is quick again.
-func TestKnownBugACrashBesideASlowStoreLeavesNoDoubt(t *testing.T) {
+// Every clock is right. The store takes seconds to receive each request, and the owner's process ends before it is quick again.
+func TestKnownBugAStopBesideASlowStoreLeavesNoDoubt(t *testing.T) {
 	// Shows as: commit times ... are in doubt
 	withSlowStore(t, 1, func(s timed, store *simstore.Store) {
 		store.SetFaults(simstore.Faults{Latency: simstore.Fixed(6 * time.Second)})
 		var times []base.Timestamp
 		for range 10 {
 			times = append(times, s.write("slowly"))
-			s.Abort()
+			s.ok(s.Close(s.t.Context()))
 			s = s.takeOver(s.ID())
 		}
 		store.SetFaults(simstore.Faults{})
@@ -83,6 +78,23 @@ func TestKnownBugACommitAfterAFreezeHasTheTrueTime(t *testing.T) {
 		commit, err := s.Commit(s.t.Context(), kv.Batch{})
 		if early := began.Sub(commit.Time.Time()); err == nil && early > clock.MaxError {
 			s.t.Errorf("it is dated %v early", early)
+		}
+	})
+}
+
+func TestKnownBugABackupDisbelievesAClockThatStartsAhead(t *testing.T) {
+	// Shows as: the cut claims the future
+	withoutDates(t, func(s timed) {
+		s.write("before")
+		s.ok(s.Close(s.t.Context()))
+		s.machine.Set(2*fortnight, 0)
+		s.env = db.NewEnv(db.EnvConfig{Store: objstore.NewClient(s.bucket, objstore.Config{Clock: s.machine}), Cache: s.env.Cache})
+		s.openAgain()
+		cut, err := s.Cut(s.t.Context())
+		s.ok(err)
+		cut.Release()
+		if cut.Until.Time().After(time.Now()) {
+			s.t.Error("the cut claims the future")
 		}
 	})
 }

@@ -1,0 +1,67 @@
+package db_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// withoutDates is withClocks, on a store that tells no time.
+func withoutDates(t *testing.T, test func(timed)) {
+	synctest.Test(t, func(t *testing.T) {
+		s, bucket := timed{machine: clock.NewFaulty(clock.Runtime())}, simstore.NewMemory()
+		env := db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{Clock: s.machine}), Cache: dbtest.NewEnv(t, bucket).Cache})
+		s.source = &source{t: t, bucket: bucket, env: env, DB: dbtest.OpenIn(t, env, base.NewDatabaseID(), db.Options{})}
+		test(s)
+	})
+}
+
+func TestACutClaimsNoTimeThatOnlyAClockWhichWasSetAheadHasReached(t *testing.T) {
+	withoutDates(t, func(s timed) {
+		cut := func() (until, sure time.Duration) {
+			cut, err := s.Cut(s.t.Context())
+			s.ok(err)
+			cut.Release()
+			return time.Until(cut.Until.Time()).Round(time.Second), time.Until(cut.Sure.Time()).Round(time.Second)
+		}
+		s.write("before")
+		s.machine.Set(2*fortnight, 0)
+		if until, sure := cut(); until != 0 || sure != 0 {
+			s.t.Errorf("the cut ends %v ahead, and counts retention from %v ahead", until, sure)
+		}
+		s.write("ahead")
+		if _, sure := cut(); sure != 0 {
+			s.t.Errorf("after a commit, it counts retention from %v ahead", sure)
+		}
+		time.Sleep(25 * time.Hour)
+		if _, sure := cut(); sure != 2*fortnight {
+			s.t.Errorf("a day later, it counts retention from %v ahead", sure)
+		}
+	})
+}
+
+func TestAClockThatIsSetBackIsBehindTheCommitsOfOtherDatabases(t *testing.T) {
+	withoutDates(t, func(s timed) {
+		other := dbtest.OpenIn(s.t, s.env, base.NewDatabaseID(), db.Options{})
+		want := func(behind bool, when string) {
+			if other.ClockIsBehindCommits() != behind {
+				s.t.Errorf("%s, that is not %v", when, behind)
+			}
+		}
+		s.write("acknowledged")
+		want(false, "at first")
+		s.machine.Set(-900*time.Millisecond, 0)
+		want(true, "once it is set")
+		s.ok(s.Close(s.t.Context()))
+		want(true, "once the database is closed")
+		time.Sleep(time.Second)
+		want(false, "a second later")
+	})
+}
