@@ -135,7 +135,7 @@ func (d *dump) follow() error {
 
 // authorize fails once the account or the database is no longer what it was.
 func (d *dump) authorize() error {
-	if err := d.service.Catalog.SyncWitnessed(d.ctx); err != nil {
+	if err := d.service.Catalog.SyncForStream(d.ctx); err != nil {
 		return err
 	}
 	name := d.sub.Database.Name

@@ -112,7 +112,7 @@ func (s *Session) addParts(busy *busyParts) {
 	}))
 	s.tx.guards = s.locks.Guards
 	if s.engine.clustered() {
-		s.tx.permit = s.locks.Pin
+		s.tx.permit = s.pinLocks
 	}
 	s.boundaries = place(&busy.boundaries, boundaries{core: c, tx: s.tx, retrier: s.retrier, locks: s.locks})
 

@@ -8,6 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // Leases, accounts and locks all lapse with time, which a frozen machine does not see pass. So a request first waits for a witness: see clock.Panel.
@@ -39,12 +40,25 @@ func (s *Session) allowForFreezes(ctx context.Context, req *request) error {
 	if err := s.awaitWitness(ctx, within && !s.locks.Holds()); err != nil {
 		return err
 	}
+	return s.checkLocksAfterThaw()
+}
+
+// checkLocksAfterThaw returns an error if that has ended the session.
+func (s *Session) checkLocksAfterThaw() error {
 	if thaw := s.engine.Witnesses().LastThaw(); thaw != s.lastThaw {
 		s.lastThaw = thaw
 		s.locks.CheckThaw(s.process.Context())
 		return context.Cause(s.process.Context())
 	}
 	return nil
+}
+
+// pinLocks returns the permit for a commit, which has waited for a witness.
+func (s *Session) pinLocks(ctx context.Context) (txn.Permit, error) {
+	if err := s.checkLocksAfterThaw(); err != nil {
+		return nil, err
+	}
+	return s.locks.Pin(ctx)
 }
 
 // confirmName returns a base.ErrNotCommitted unless the main database still has its name. It brings the accounts up to date too.

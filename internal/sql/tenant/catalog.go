@@ -109,6 +109,15 @@ func (c *Catalog) SyncWitnessed(ctx context.Context) error {
 	return c.Sync(ctx)
 }
 
+// SyncForStream is SyncWitnessed for the next piece of a stream of commits. A node that is alone does not wait for the store:
+// it has only its own commits, and whoever began one after a freeze has waited already.
+func (c *Catalog) SyncForStream(ctx context.Context) error {
+	if c.system.Witnesses().Alone() {
+		return c.Sync(ctx)
+	}
+	return c.SyncWitnessed(ctx)
+}
+
 // Version changes whenever a name or an account does.
 func (c *Catalog) Version() system.Version { return c.state.Load().Version }
 

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/varvedb/varve/internal/base"
@@ -40,5 +41,26 @@ func TestOneNameLeavesABoundedNumberOfTombstones(t *testing.T) {
 	}
 	if err := c.Create(t.Context(), "other"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestALoneNodesStreamsDoNotAskTheStoreForEachPiece(t *testing.T) {
+	checked := clock.NewChecked(clock.Runtime())
+	var questions atomic.Int64
+	defer checked.Convene(&clock.Witness{Read: func(context.Context) (clock.Instant, error) {
+		questions.Add(1)
+		return checked.Now(), nil
+	}})()
+	host := systemHost{txn.NewManager(dbtest.Open(t))}
+	cache := system.NewCache(system.Local{Opener: host}, checked)
+	defer cache.Close()
+	c := NewCatalog(host, cache, account.NewTables())
+	for range 10 {
+		if err := c.SyncForStream(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := questions.Load(); got != 1 {
+		t.Errorf("it asked %d times", got)
 	}
 }
