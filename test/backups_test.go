@@ -537,3 +537,34 @@ func TestACorruptArchiveOfTheSystemDatabaseHoldsUpNoOtherBackup(t *testing.T) {
 	s.varve(1, "names and accounts is not backed up.*corrupt", "backup", "--all", "--to", "file://"+dir+"/vault")
 	startSite(t).varve(0, "shop is ready.*1 new accounts", "recover", "--all", "--from", "file://"+dir+"/vault")
 }
+
+func TestARecoveryHasTheNamesOfARunThatMetCorruption(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	all := []string{"backup", "--all", "--to", "file://" + dir + "/vault"}
+	s := startSite(t, "--store", "file://"+dir+"/store")
+	s.commit("CREATE USER fired")
+	s.varve(0, "", all...)
+	s.commit("CREATE DATABASE shop", "DROP USER fired")
+	s.Stop()
+	archives, _ := filepath.Glob(dir + "/store/" + strings.Repeat("0", 32) + "/archive/*")
+	uncopied := archives[len(archives)-1]
+	s = startSite(t, "--store", "file://"+dir+"/store")
+	whole := readFile(t, uncopied)
+	must(t, os.WriteFile(uncopied, make([]byte, len(whole)), 0o666))
+	s.varve(1, "names and accounts is not backed up.*corrupt", all...)
+	startSite(t).varve(0, "shop is ready.*0 new accounts", "recover", "--all", "--from", "file://"+dir+"/vault")
+
+	must(t, os.WriteFile(uncopied, []byte(whole), 0o666))
+	s.commit("CREATE USER hired")
+	s.varve(0, "", all...)
+	startSite(t).varve(0, "shop is ready.*1 new accounts", "recover", "--all", "--from", "file://"+dir+"/vault")
+
+	rosters, _ := filepath.Glob(dir + "/vault/backup/roster/*")
+	must(t, os.WriteFile(rosters[0], []byte("damaged"), 0o666))
+	s.commit("CREATE DATABASE later")
+	s.varve(1, "roster.*corrupt", all...)
+	other := startSite(t)
+	other.varve(1, "shop is ready.*roster.*corrupt", "recover", "--all", "--from", "file://"+dir+"/vault")
+	other.varve(0, "later is ready", "recover", "later", "--as", "later", "--from", "file://"+dir+"/vault")
+}

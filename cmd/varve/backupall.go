@@ -69,7 +69,7 @@ func (f *fleetBackup) backUpAccounts(ctx context.Context) ([]map[string]string, 
 	if !isCorrupt(err) {
 		return databases, err
 	}
-	f.damage = fmt.Errorf("the history of names and accounts is not backed up until this object is put back, or leaves the longest retention: %v", classify(err))
+	f.damage = fmt.Errorf("the history of names and accounts is not backed up until this object is put back or, if it is an archive, leaves the longest retention: %v", classify(err))
 	if f.follow {
 		f.cmd.PrintErrln(f.damage)
 	}

@@ -60,7 +60,7 @@ func (s *Store) CheckCluster(ctx context.Context, cluster string) error {
 	return last.checkCluster(cluster)
 }
 
-// SetRoster records a Roster, unless the last one is the same, or is superseded.
+// SetRoster records a Roster, unless the last one is the same. Only a stopgap follows one that is superseded.
 func (s *Store) SetRoster(ctx context.Context, r Roster) error {
 	if err := s.probe(ctx); err != nil {
 		return err
@@ -68,7 +68,7 @@ func (s *Store) SetRoster(ctx context.Context, r Roster) error {
 	var refusal error
 	_, err := s.rosters().update(ctx, func(last *RosterLink) bool {
 		refusal = last.checkCluster(r.Cluster)
-		changed := !last.IsSuperseded() && !reflect.DeepEqual(last.Roster, r)
+		changed := (r.Stopgap || !last.IsSuperseded()) && !reflect.DeepEqual(last.Roster, r)
 		last.Roster = r
 		return changed && refusal == nil
 	})
@@ -88,4 +88,13 @@ func (s *Store) Rosters(ctx context.Context, at base.Timestamp) (before, after *
 		before = nil
 	}
 	return before, after, err
+}
+
+// EndsWithStopgap reports whether the last run could not back up the system database, whose backup is then out of date.
+func (s *Store) EndsWithStopgap(ctx context.Context, look Look) (bool, error) {
+	last, err := s.rosters().newest(ctx)
+	if err == nil && last.IsSuperseded() { // a copy of any other would say that it still held
+		last, err = s.rosters().last(ctx, look, func(*RosterLink) {})
+	}
+	return err == nil && last.Stopgap, err
 }

@@ -156,7 +156,7 @@ func (s *Manager) BackupSystem(ctx context.Context, store *backup.Store, cluster
 }
 
 // SampleSystem stands in for a BackupSystem that has met corruption, so that the databases can still be backed up.
-// It stores the present names, accounts and settings, unless the backup has earlier ones with their history.
+// It stores the present names, accounts and settings, unless the last roster is itself corrupt, which a recovery reports.
 func (s *Manager) SampleSystem(ctx context.Context, store *backup.Store, cluster string) (*system.State, error) {
 	state, err := s.System.Refresh(ctx)
 	if err != nil {
@@ -164,7 +164,11 @@ func (s *Manager) SampleSystem(ctx context.Context, store *backup.Store, cluster
 	}
 	roster := s.Roster(state)
 	roster.Cluster, roster.Stopgap = cluster, keepsHistoryOfNames(state)
-	return state, store.WhileAnswering(ctx, func(ctx context.Context) error { return store.SetRoster(ctx, roster) })
+	err = store.WhileAnswering(ctx, func(ctx context.Context) error { return store.SetRoster(ctx, roster) })
+	if base.IsCorruption(err) {
+		return state, nil
+	}
+	return state, err
 }
 
 func (s *Manager) copySystem(ctx context.Context, store *backup.Store, cluster string, format version.Cluster) (*system.State, error) {

@@ -42,6 +42,8 @@ func (s *Manager) FindCluster(ctx context.Context, r RecoveryRequest) (c Cluster
 		switch {
 		case err != nil:
 			return adviseReadOnly(r, err)
+		case m.Latest != nil && r.At > m.Periods.Until():
+			c, err = s.latestCluster(ctx, store, m, r, look)
 		case m.Latest != nil && r.At >= m.Periods[0].From:
 			c, err = s.backedUpCluster(ctx, store, m, r.At, look)
 		default:
@@ -49,6 +51,21 @@ func (s *Manager) FindCluster(ctx context.Context, r RecoveryRequest) (c Cluster
 		}
 		return err
 	})
+	return c, err
+}
+
+// latestCluster is for a time after the end of the system database's backup. Later runs may have gone on without that.
+func (s *Manager) latestCluster(ctx context.Context, store *backup.Store, m *backup.Manifest, r RecoveryRequest, look backup.Look) (Cluster, error) {
+	stopgap, unread := store.EndsWithStopgap(ctx, look)
+	if stopgap {
+		return s.sampledCluster(ctx, store, m, r)
+	} else if unread != nil && !base.IsCorruption(unread) {
+		return Cluster{}, unread
+	}
+	c, err := s.backedUpCluster(ctx, store, m, r.At, look)
+	if unread != nil {
+		c.Lacks = append(c.Lacks, fmt.Sprintf("the names and accounts are those of %v, and later runs may have had others: %v", m.Periods.Until(), unread))
+	}
 	return c, err
 }
 

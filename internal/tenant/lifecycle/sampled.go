@@ -17,7 +17,7 @@ import (
 
 // sampledCluster is FindCluster for a backup of release 0.3.0, which has only a roster for each run that found a change.
 // It gives what the rosters around a time agree on, but cannot vouch even for that: a run that found no change looks like no run.
-// later is the backup of the system database, which is empty, or begins after the time that is asked for.
+// later is the backup of the system database, which is empty, or does not hold the time that is asked for.
 func (s *Manager) sampledCluster(ctx context.Context, store *backup.Store, later *backup.Manifest, r RecoveryRequest) (c Cluster, _ error) {
 	before, after, err := store.Rosters(ctx, r.At)
 	if err == nil && before != nil && after == nil && !r.ReadOnly { // a link that proved it the last would say that it still held
