@@ -10,16 +10,28 @@ import (
 )
 
 var jsonFunction = regexp.MustCompile(`^JSON_(ARRAY(AGG|_APPEND|_INSERT|_INTERSECT)?|COMPACT|CONTAINS(_PATH)?|DEPTH|DETAILED|EQUALS|EXISTS|EXTRACT|INSERT|KEYS|LENGTH|LOOSE|` +
-	`MERGE(_PATCH|_PRESERVE)?|NORMALIZE|OBJECT(AGG)?|OVERLAPS|PRETTY|QUERY|QUOTE|REMOVE|REPLACE|SCHEMA_VALID|SEARCH|SET|TABLE|TYPE|UNQUOTE|VALUE)$`)
+	`MERGE(_PATCH|_PRESERVE)?|NORMALIZE|OBJECT(AGG)?|OVERLAPS|PRETTY|QUERY|QUOTE|REMOVE|REPLACE|SCHEMA_VALID|SEARCH|SET|TABLE|TYPE|UNQUOTE|VALID|VALUE)$`)
+
+var callInText = regexp.MustCompile("(\\w+)`?\\s*\\(")
 
 // CheckMariaDBsJSON fails if a definition from MariaDB calls a JSON function, other than the one that checks each JSON column.
 // There they take and give text, so they order keys, spell values and compare results otherwise.
 func CheckMariaDBsJSON(definition []parse.Token) error {
 	var called []string
-	for i := 1; i < len(definition); i++ {
-		name := strings.ToUpper(definition[i-1].Text)
-		if definition[i].Is("(") && jsonFunction.MatchString(name) && !slices.Contains(called, name) {
+	note := func(spelled string) {
+		if name := strings.ToUpper(spelled); jsonFunction.MatchString(name) && !slices.Contains(called, name) {
 			called = append(called, name)
+		}
+	}
+	runsText := tokens(definition).has("prepare", "execute")
+	for i, t := range definition {
+		isCheck := i >= 2 && t.Is("json_valid") && definition[i-2].Is("check")
+		if i+1 < len(definition) && definition[i+1].Is("(") && !isCheck {
+			note(strings.Trim(t.Text, "`\""))
+		} else if runsText {
+			for _, call := range callInText.FindAllStringSubmatch(t.Text, -1) {
+				note(call[1])
+			}
 		}
 	}
 	if called == nil {

@@ -28,3 +28,17 @@ func TestJSONFunctionsOfAnUnknownServerAreImportedOnlyIfAccepted(t *testing.T) {
 	f.must(f.newImport(importer.Config{AcceptMySQLsJSON: true}, path).Run(t.Context()))
 	f.must(f.newImport(importer.Config{Replace: true}, f.write("typed.sql", "CREATE TABLE `u` (`doc` json);\n"+table)).Run(t.Context()))
 }
+
+func TestMariaDBsJSONFunctionsAreFoundHoweverTheyAreCalled(t *testing.T) {
+	f := newFixture(t)
+	for _, definition := range []string{
+		"CREATE PROCEDURE p() PREPARE s FROM 'select json_object (1, 2)'",
+		"CREATE FUNCTION f() RETURNS TEXT DETERMINISTIC RETURN `json_object`('b', 1, 'a', 2)",
+		"CREATE VIEW v AS SELECT json_valid('1.')",
+	} {
+		path := f.write("shop.sql", "-- Server version\t10.11.6-MariaDB\n"+definition+";\n")
+		if err := f.newImport(importer.Config{Replace: true}, path).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--accept-mysql-json") {
+			t.Errorf("%s: got %v", definition, err)
+		}
+	}
+}
