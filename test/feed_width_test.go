@@ -40,6 +40,14 @@ func TestFeedRefusesJustTheTablesThatAreTooWideForAReplica(t *testing.T) {
 	if _, err := source.Exec("ALTER TABLE t0 ADD more INT"); err == nil || !strings.Contains(err.Error(), "too wide") {
 		t.Errorf("one more column: got %v", err)
 	}
+	many := "id INT"
+	for i := range 1016 {
+		many += fmt.Sprintf(", c%d TINYINT", i)
+	}
+	execute(t, source, "CREATE TABLE many ("+many+") ENGINE=MyISAM")
+	if _, err := source.Exec("ALTER TABLE many ADD more INT"); err == nil || !strings.Contains(err.Error(), "too wide") {
+		t.Errorf("column 1018: got %v", err)
+	}
 	execute(t, source, "CREATE TEMPORARY TABLE private ("+wide+"x BINARY(255))")
 	r.expectEqual(source, c, "shop")
 }

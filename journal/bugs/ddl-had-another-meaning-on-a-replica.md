@@ -9,3 +9,4 @@
 - **A regression.** InnoDB refuses a table of over 8 KB of fixed columns, which MyISAM took, so leaving the engine out stopped the replica there. A review found that. To keep the engine would stop the replica at any transaction that mixes the two, which is commoner.
   So while the feed is on, a table that InnoDB would refuse gets 1235, whatever engine it names. `TestFeedRefusesJustTheTablesThatAreTooWideForAReplica` finds MySQL's limit beside each type, and requires the same byte of Varve.
   The sum is that of InnoDB's default row format, and says nothing of single rows.
+- **Still open.** A second tester stopped a replica with each of those: a declared `ROW_FORMAT=COMPACT`, and a full row of 40 short `VARCHAR`s. The second needs a check of every row that is written, which has not been tried.

@@ -12,6 +12,7 @@ import (
 const (
 	recordLimitBytes  = 8126
 	recordHeaderBytes = 18 // with the transaction's ID and the pointer to its undo
+	mostColumns       = 1017
 	rowIDBytes        = 6
 	longestFixedBytes = 768
 	// keptBytes is the most that InnoDB counts of a value whose length varies. It expects to keep a longer one elsewhere.
@@ -35,7 +36,7 @@ func FitsInnoDB(t *catalog.Table) (bool, error) {
 		}
 		bytes += bytesInRecord(c.Type, sqlType)
 	}
-	return bytes+(nullable+7)/8 < recordLimitBytes, nil
+	return bytes+(nullable+7)/8 < recordLimitBytes && len(t.Columns) <= mostColumns, nil
 }
 
 var fixedBytes = map[byte]int{

@@ -128,5 +128,5 @@ func (e *edit) refuseOtherLiterals() {
 
 // refuseWideRows leaves alone a table that was too wide already, which a replica can only have in another engine.
 func (e *edit) refuseWideRows() {
-	e.refuseIf(!must(binlog.FitsInnoDB(e.To)) && must(binlog.FitsInnoDB(e.from)), "rows that are too wide for InnoDB", "use VARCHAR for CHAR, or fewer columns")
+	e.refuseIf(!must(binlog.FitsInnoDB(e.To)) && must(binlog.FitsInnoDB(e.from)), "rows that are too wide for InnoDB", "use TEXT for CHAR, or fewer columns")
 }
