@@ -223,6 +223,7 @@ The first keeps its old answer, less the holds. The second now has one rule, in 
 | What withdraws a doubt? | Dates that come back faster than a time daemon can slew, or two NTP samples with no step or lapse. The clock must have kept to its time. |
 | What of slow replies? | A request that is dated over a second after it was sent contradicts nothing, and so holds up no commit. But the manifest that archives such commits has a doubt, until a prompt reply. |
 | What if the owner dies first? | Its segments are still there, and the successor doubts those whose `Last-Modified` is over a second after their dates. It comes with the GET, so a stale listing cannot hide it. |
+| What of a backup, or a dump? | A round with new commits checks the clock as a restore does. A dump names no time of day, so only an error beyond the 4 s that it outwaits stops it. An independent tester found both missing. |
 | What if the database has moved? | The former owner leaves a note in the store. A message between nodes would not reach a closed database, a branch, or a lone node's successor. |
 
 One wait is left. After an idle spell, dates that are over 2 s away hold commits for 20 s at most, because commit times that have followed them cannot come back.
@@ -241,6 +242,7 @@ One wait is left. After an idle spell, dates that are over 2 s away hold commits
 |---|---|
 | A quiet node hears too few dates to see an error of under a second, and then ends or hands over. | Asking until the dates tick before each acknowledgement, which would add up to a second to a quiet node's commits. |
 | A process that ends while the store is slow leaves a needless doubt. | Nothing but a wrong answer after a freeze, which leaves the same objects. |
+| So does a crash within 10 s of a late segment, or a copy of a crashed node's segments. | Archiving at once after a late segment, and ignoring stamps from before an adoption. Neither was built. |
 | A leap of over a minute stops commits, and after a shorter freeze they are dated early. | A third clock. With two, the node can only choose between these. |
 | A `file://` store raises no doubt when the clock is set. | Doubting both sides of the step. Without NTP nothing would ever end that doubt. |
 

@@ -38,7 +38,7 @@ A node cannot tell which of two clocks is wrong, but it can [refuse the restores
 
 Varve also lets clocks differ by 100 ms, since right ones do. In that B the store's clock is 100 ms out, and the node's is right.
 
-[Four limits of the doubts](clocks.md#what-is-left) are only costs, so they are known issues and not assumptions.
+[The other limits of the doubts](clocks.md#what-is-left) are only costs, so they are known issues and not assumptions.
 
 ## A frozen machine
 

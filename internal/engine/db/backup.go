@@ -29,6 +29,12 @@ func (d *DB) Cut(ctx context.Context) (backup.Cut, error) {
 	if err := d.Confirm(ctx, d.Last().Seq); err != nil {
 		return backup.Cut{}, err
 	}
+	if last := d.Last(); last.Time > d.inheritedTime && uint64(last.Seq) > d.sounded.Load() {
+		if err := d.env.Store.SoundClock(ctx, last.Time.Time()); err != nil {
+			return backup.Cut{}, err
+		}
+		d.sounded.Store(uint64(last.Seq))
+	}
 	if read := d.notes.Load().read; read == 0 || d.env.Store.Clock().Now().Sub(read) >= notesEvery {
 		if err := d.readNotes(ctx); err != nil {
 			return backup.Cut{}, err

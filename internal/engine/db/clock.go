@@ -108,6 +108,9 @@ func (e *Env) sureTime() (time.Time, error) {
 // ClockIsBehindCommits reports whether any database of this node may have acknowledged a commit whose time has yet to come.
 func (d *DB) ClockIsBehindCommits() bool {
 	e := d.env
+	if clock.Latest(e.Clock).Sub(e.Clock.Wall()) > DumpSkew { // so another node's may have
+		return true
+	}
 	e.mu.Lock()
 	open := slices.Collect(maps.Keys(e.open))
 	e.mu.Unlock()

@@ -103,6 +103,7 @@ type DB struct {
 
 	maintainers atomic.Int64 // see BeginMaintenance
 
+	sounded   atomic.Uint64                  // a base.Seq: the last commit for which a Cut has had the clock checked
 	backedUp  sync.Map                       // for the pin of each backup, its Since as last given, which a manifest may lag behind
 	fetched   backup.Progress                // of a recovery
 	inherited atomic.Pointer[base.Timestamp] // see LoadInheritance

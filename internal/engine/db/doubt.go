@@ -253,8 +253,20 @@ func (d *DB) checkDoubts(ctx context.Context, r history.Route) error {
 		return notCommitted(fmt.Errorf("checking the times of commits: %w", err))
 	}
 	m := d.chain.Current()
-	return checkRoute(ctx, d.log, r, d.withDoubts(m, d.newDoubts(m)))
+	doubts := d.withDoubts(m, d.newDoubts(m))
+	if ctx.Value(dumpKey{}) != nil {
+		doubts = slices.DeleteFunc(doubts, func(d manifest.Doubt) bool { return d.Within != 0 && d.Within <= DumpSkew })
+	}
+	return checkRoute(ctx, d.log, r, doubts)
 }
+
+// DumpSkew is the difference between clocks that a dump outwaits before it takes its moment.
+const DumpSkew = 2 * clock.MaxError
+
+type dumpKey struct{}
+
+// ForDump returns a context for reading as of a dump's moment. That is no time of day, so doubts within DumpSkew do not refuse it.
+func ForDump(ctx context.Context) context.Context { return context.WithValue(ctx, dumpKey{}, true) }
 
 // checkRoute returns a *history.DoubtError if a route leads to a commit that may have been made
 // after the route's end, or leaves out one that may have been made before.

@@ -65,3 +65,35 @@ func TestAClockThatIsSetBackIsBehindTheCommitsOfOtherDatabases(t *testing.T) {
 		want(false, "a second later")
 	})
 }
+
+func TestACutHasTheDoubtAboutAFreezeThatNoReplyHadShown(t *testing.T) {
+	withClocks(t, func(s timed) {
+		s.write("before")
+		during := s.freeze(400 * time.Millisecond)
+		s.write("thawed")
+		cut, err := s.Cut(s.t.Context())
+		s.ok(err)
+		cut.Release()
+		if doubts := cut.Manifest.Doubts; len(doubts) != 1 || !doubts[0].Covers(during) {
+			s.t.Errorf("a backup would have %v", doubts)
+		}
+	})
+}
+
+func TestOnlyADoubtThatADumpHasNotOutwaitedStopsIt(t *testing.T) {
+	for _, frozen := range []time.Duration{600 * time.Millisecond, 30 * time.Second} {
+		withClocks(t, func(s timed) {
+			s.write("before")
+			s.freeze(frozen)
+			at := s.write("thawed") + 1
+			s.wantDoubt(at)
+			view, err := s.ViewAt(db.ForDump(s.t.Context()), at, fortnight)
+			if err == nil {
+				view.Close()
+			}
+			if stops := frozen > db.DumpSkew; stops != (err != nil) || stops != s.ClockIsBehindCommits() {
+				s.t.Errorf("after a freeze of %v, the view gave %v, and the clock is behind: %v", frozen, err, s.ClockIsBehindCommits())
+			}
+		})
+	}
+}

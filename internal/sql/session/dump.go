@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -89,7 +90,7 @@ func (s *Session) runForDump(ctx context.Context, req *request, stream func(*Res
 // untilClocksAgree returns how long it takes for every node's clock to pass the time of every commit that has been acknowledged.
 // A dump's moment is no earlier, so it lacks none of those in any database. A lone node has only its predecessor's clock to outwait.
 func (e *Engine) untilClocksAgree() time.Duration {
-	const apart = 2 * clock.MaxError
+	const apart = db.DumpSkew
 	if e.cluster.Peers == nil {
 		return apart - e.processes.Uptime()
 	}
@@ -127,7 +128,7 @@ func (l *locator) atMoment(ctx *sql.Context, d *storage.Database) (*storage.Data
 		l.released = true
 		return nil, sqlerr.WrongArguments.New("The dump cannot go on, since the node's clock has been set back, and has yet to reach the times of its last commits")
 	}
-	then, err := l.asOf(ctx, d, at)
+	then, err := l.asOf(ctx.WithContext(db.ForDump(ctx.Context)), d, at)
 	if err == nil {
 		err = l.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: d.Name(), Past: l.pastOf(d, at)}})
 	}

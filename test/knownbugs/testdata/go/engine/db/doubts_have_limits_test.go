@@ -98,3 +98,33 @@ func TestKnownBugABackupDisbelievesAClockThatStartsAhead(t *testing.T) {
 		}
 	})
 }
+
+// The segment is stamped late, as after an outage of writes, or by a copy of the bucket. Later commits are prompt.
+func TestKnownBugALateSegmentBeforeACrashLeavesNoDoubt(t *testing.T) {
+	// Shows as: commit times ... are in doubt
+	withClocks(t, func(s timed) {
+		s.ok(s.Close(s.t.Context()))
+		stamps := clock.NewFaulty(clock.Runtime())
+		client := objstore.NewClient(simstore.Dated{Bucket: s.bucket, Now: time.Now, Stamp: stamps.Wall}, objstore.Config{Clock: s.machine})
+		s.env = db.NewEnv(db.EnvConfig{Store: client, Cache: s.env.Cache})
+		s.openAgain()
+		time.Sleep(time.Second)
+		stamps.Set(3*time.Second, 0)
+		at := s.write("late")
+		stamps.Set(0, 0)
+		time.Sleep(4 * time.Second)
+		s.writeFor(2 * time.Second)
+		s.Abort()
+		s.successor(s.ID()).wantAsOf(at+1, "late")
+	})
+}
+
+// The node's clock is right, but no NTP says so. The store renews its Date late in each second.
+func TestKnownBugALaggingDateLeavesNoDoubt(t *testing.T) {
+	// Shows as: commit times ... are in doubt
+	withClocks(t, func(s timed) {
+		s.store.Set(-900*time.Millisecond, 0)
+		s.writeFor(time.Minute)
+		s.wantExactRestore()
+	})
+}
