@@ -154,6 +154,11 @@ func TestTwoDoubtfulKillsSuspendAStatementOnlyOnTheLastNode(t *testing.T) {
 	}
 	other.cfg.Peers.Close()
 	eventually(t, "the last node refuses the statement", func() bool { return len(m.Holds()) == 1 })
-	all.join(t)
-	eventually(t, "it may be tried again", func() bool { return m.Holds() == nil })
+	back := all.join(t)
+	for _, node := range []*Monitor{m, back} {
+		eventually(t, "the suspension outlasts a node's return", func() bool {
+			v := node.verdict.Load()
+			return !v.lastNode && len(v.holds()) == 1
+		})
+	}
 }

@@ -39,6 +39,8 @@ type record struct {
 	Dead     bool
 	Suspects []suspect
 	Released []string // accounts that this death no longer counts against
+	// LeftOne says that some node has since been the last, so that a suspension which that began is not ended by a restart.
+	LeftOne bool `json:",omitempty"`
 
 	// at is when the node was last heard. It travels as Ago, so that no two clocks are compared.
 	at  time.Time
@@ -64,12 +66,25 @@ func (l ledger) merge(r record, now time.Time) bool {
 	}
 	// Witnesses may differ on a node's last report. A release holds whichever it was made on.
 	if r.Dead && old.Dead {
-		merged.Released = union(old.Released, r.Released)
+		merged.Released, merged.LeftOne = union(old.Released, r.Released), old.LeftOne || r.LeftOne
 	}
 	l[r.Node] = merged
 	l.evict()
 	_, kept := l[r.Node]
-	return kept && (!known || merged.Seq != old.Seq || len(merged.Released) != len(old.Released))
+	return kept && (!known || merged.Seq != old.Seq || len(merged.Released) != len(old.Released) || merged.LeftOne != old.LeftOne)
+}
+
+// noteLastNode is for a node that has no other in touch, which means little unless one has died since it started. It reports whether it changed a record.
+func (l ledger) noteLastNode(started time.Time) (changed bool) {
+	accusing := slices.DeleteFunc(slices.Collect(maps.Values(l)), func(r record) bool { return len(r.Suspects) == 0 })
+	if !slices.ContainsFunc(accusing, func(r record) bool { return r.at.After(started) }) {
+		return false
+	}
+	for _, r := range accusing {
+		changed, r.LeftOne = changed || !r.LeftOne, true
+		l[r.Node] = r
+	}
+	return changed
 }
 
 func union(a, b []string) []string {

@@ -184,7 +184,7 @@ func (m *Monitor) advanceLocked() {
 func (m *Monitor) sampleLoop() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	logged := &verdict{}
+	logged, started := &verdict{}, time.Now()
 	for {
 		select {
 		case <-m.running.Done():
@@ -193,7 +193,7 @@ func (m *Monitor) sampleLoop() {
 		}
 		m.editLedger(func(l ledger) bool {
 			v := m.verdict.Load()
-			return l.expire(time.Now()) || v.lapsed(time.Now()) || v.lastNode != m.isLastNodeLocked()
+			return m.isLastNodeLocked() && l.noteLastNode(started) || l.expire(time.Now()) || v.lapsed(time.Now()) || v.lastNode != m.isLastNodeLocked()
 		})
 		current := m.verdict.Load()
 		for t := range m.trackers.Range {

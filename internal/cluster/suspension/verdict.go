@@ -90,7 +90,7 @@ func (l ledger) judge(now time.Time, lastNode bool) *verdict {
 			if s.weight(lastNode) == 0 || slices.Contains(r.Released, s.Account) {
 				continue
 			}
-			timed := timedStrike{strike{r.Node, s.Account, s.Shape}, r.at.Add(-s.Age), r.at, s.weight(lastNode), s.Crashed, r.likelierThan(s)}
+			timed := timedStrike{strike{r.Node, s.Account, s.Shape}, r.at.Add(-s.Age), r.at, s.weight(lastNode || r.LeftOne), s.Crashed, r.likelierThan(s)}
 			v.strikes[timed.strike] = true
 			byAccount[s.Account] = append(byAccount[s.Account], timed)
 		}
