@@ -99,3 +99,5 @@ Both came under `-race`, on 32 cores that much other work was sharing. Both caus
 
 - **`TestClusterRestoresBranchesAndReadsThePast`.** A starved node was silent for under a second, and a move to it failed at once, with 1105. A move [now waits](bugs/a-move-failed-at-once-if-its-target-was-briefly-silent.md).
 - **`TestAnAccountThatKeepsEndingNodesIsHeldOff`.** A restart and two commands took longer than the 30 s suspension that they were to show. It [now outlasts a restart](bugs/a-suspension-ended-before-its-node-was-back.md).
+
+At a load of 170, and a lower priority than the other work, `TestNothingCommitsOnceReadOnlyHasReturned` failed once under `-race`. A node logged nothing for 5 s, and its call to the system database's owner was then found cut, which gave the documented 50002. It was not traced further, and the test is unchanged.

@@ -42,17 +42,8 @@ Varve also lets clocks differ by 100 ms, since right ones do. In that B the stor
 
 ## A frozen machine
 
-In each A, the machine is frozen at time T with both clocks stopped, and takes a request just after the thaw. In each B, no machine is frozen, every node's clock is right, and the request comes at T.
-
-| case | A | B | refusing would stop |
-|---|---|---|---|
-| The first answers | Meanwhile a successor has committed, or an account was dropped. No message has arrived yet. | Nothing has happened. | every answer from memory |
-
-Only a message before each answer cures this.
-
-- **Asking the store** [was measured](bugs/a-frozen-machine-dated-commits-early.md): 126 ms for a cached read, and twice the commit wait.
-- **Asking a peer** would cost a cached read a round trip between zones. A node that serves alone has no peer, and a peer's word proves nothing unless every takeover has first told that peer. Safety would then rest on a quorum of nodes, and the cluster
-  could no longer come back from the bucket alone.
+We argued here that its stale reads had no cure but a trip to the store. That showed only a cost, and [a witness now cures them](a-lease-timed-by-a-witness.md).
+The promises still assume that the witness's clock ran. That too is a cost and no proof: a slot for each request would need no clock.
 
 ## A copy of the bucket, while every other node is silent
 
@@ -74,3 +65,13 @@ A copy at another address [is refused by its own record](copies-of-the-store.md#
 In the second pair a refusal is possible if the bucket had a cluster, whose claims hold a hash of an address. But that is one node's address, so it would also refuse an unmoved bucket to a node in another zone. The first start of this build ends the case.
 
 To close the last seconds, etcd would have to hear of each commit before its acknowledgement. Promise 44 has commits go on without etcd.
+
+## What a review made of these
+
+An independent reviewer found that the pairs hold for the deletion of every trace, for an error that the store's clock shares, and for a copy at the same address or beside an empty etcd. Three arguments show less.
+
+- **A copy of a 0.3.0 bucket** is a cost: `varve adopt` at every upgrade would cure it.
+- **The last seconds before a copy** are a cost: etcd could be told while it can be reached.
+- **A small error** is proved unseen only below the one-way delay. The 100 ms are a chosen tolerance.
+
+It also found two tests looser than before. Those of freezes accept an early commit time under a doubt, where they had required none. The checkers excuse 1210 near any fault, even if the owner lived, which would hide a needless refusal.
