@@ -1,0 +1,7 @@
+# A small step puts all earlier history in doubt (still open)
+
+An independent tester found this. Beside a store of 250 ms, and without NTP, the clock was set 150 ms ahead for 3 s. A busy database then refused (1210) its whole history on that node, for good.
+
+- **Cause.** `accuse` begins a doubt at the last reply that ruled out so large an error. No reply of so slow a store rules out 100 ms, so the doubt reaches back to the node's start. The bug came with the [rule for doubts](../clocks.md).
+- **Fix.** None has been tried. The node sees the step against its monotonic clock, which might bound the doubt.
+- **Test.** `TestKnownBugASmallStepLeavesEarlierHistoryOutOfDoubt` of `doubts_miss_their_period_test.go`, in `test/knownbugs`.
