@@ -6,3 +6,4 @@
 - **Fix.** That guess is deleted. Such a time needs an ID, as it does for a restore.
 - **Test.** `TestATimeWhoseHoldersWereForgottenBetweenTwoRoundsNeedsAnID`.
 - **Cost.** The cluster does not record which names it has forgotten, so every database needs its ID for that time.
+- **Our own regression.** A tester saw that the gap made a moved tenant's left-over seem to have got its name last. That now needs an ID too: `TestAGapInItsNamesDoesNotMakeALeftOverTheLastHolder`.

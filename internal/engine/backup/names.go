@@ -183,6 +183,8 @@ func lastHolder(name string, found, unfinished []holder) (Found, error) {
 	if slices.ContainsFunc(found, func(h holder) bool {
 		if last.isOutlivedBy(h, name) || last.Naming == nil && last.Name != name && h.Name == name {
 			return true
+		} else if h.Naming != nil && h.mayHave(name) && h.entered > last.entered { // a gap in a Naming looks like getting the name back
+			return true
 		} else if h == last || !h.mayHave(name) || h.Latest.Archived.Time <= last.got(name) {
 			return false
 		}

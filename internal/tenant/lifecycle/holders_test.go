@@ -205,3 +205,24 @@ func TestATimeWhoseHoldersWereForgottenBetweenTwoRoundsNeedsAnID(t *testing.T) {
 		r.recovered(lifecycle.RecoveryRequest{Database: "shop", At: since}, "blue again")
 	})
 }
+
+func TestAGapInItsNamesDoesNotMakeALeftOverTheLastHolder(t *testing.T) {
+	withVault(t, func(east *rig, _ *simstore.Store) {
+		west := east.another()
+		east.create("shop")
+		east.backUp("shop", false)
+		west.must(second(west.Recover(west.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "shop", At: backup.End})))
+		west.say("shop", "west")
+		later()
+		west.backUp("shop", false)
+		later()
+		east.create("other")
+		east.must(east.Rename(east.ctx, "other", "", "renamed", false))
+		east.create("other")
+		for len(east.state().Formers()) > 0 {
+			time.Sleep(time.Minute)
+		}
+		east.backUp("shop", false)
+		west.refused(second(west.Recover(west.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: backup.End})), backup.ErrRefused)
+	})
+}
