@@ -22,6 +22,14 @@ A review pointed out that the argument below shows only a cost, where a single o
 - **Cost**, worked out. One PUT for each commit that no other follows within half a second: $13 a month at one such commit a second, and about twice that at most, for each log. It counts against the pace. No commit waits for it, and a busy or idle log sends none.
 - **Tests.** `internal/engine/db/closing_test.go`.
 
+An independent tester then found three faults in this, whose tests are in the same file.
+
+| it showed as | fix |
+|---|---|
+| Giving up one segment also dropped a deleted one, in silence. | Whoever passes over a closing segment must find its base, or a waiver there. |
+| A corrupt closing segment between two commits shut an own log. | A lost slot is skipped if its neighbours' records join. |
+| A recovery from a replicated bucket ignored a closing segment whose base had not arrived. | It reports the commits that any segment builds on. |
+
 A shared log's closing segment also lists its members' ends. So if the last segment with commits is ruined, only the databases that had commits in it stay shut.
 If the very last object is ruined, all stay shut until it is put back or given up. A segment with a neighbour's commit and one without can be ruined to the same bytes, so to open the neighbour could lose that commit. Giving up a closing segment loses nothing.
 

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/salvage"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/lab/simstore"
 )
@@ -129,6 +131,61 @@ func TestCommitsThatAreLeftInAnUnclosedLogAreArchivedAtOnce(t *testing.T) {
 		time.Sleep(aMoment)
 		if d.Manifest().Archived == archived {
 			w.Errorf("the commit is still only in the last segment of %+v", d.Manifest().Epochs)
+		}
+	})
+}
+
+// withClosedCommits gives a test a dead database with the commits a, b and c, and the segments of each, of which the last closes it.
+func withClosedCommits(t *testing.T, test func(w *world, d *db.DB, segments [][]string)) {
+	for _, log := range []string{"own", "shared"} {
+		t.Run(log, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				d, crash, lastSegments := w.ownerOf(log, w.env("a"))
+				time.Sleep(aMoment)
+				var segments [][]string
+				for _, key := range []string{"a", "b", "c"} {
+					w.commit(d, set(key, ""))
+					time.Sleep(aMoment)
+					segments = append(segments, lastSegments())
+				}
+				crash()
+				time.Sleep(2 * time.Minute)
+				test(w, d, segments)
+			})
+		})
+	}
+}
+
+func TestGivingUpOneSegmentHidesNoDeletionOfAnother(t *testing.T) {
+	for deleted, givenUp := range map[int]int{1: 2, 2: 1} {
+		withClosedCommits(t, func(w *world, d *db.DB, segments [][]string) {
+			names := w.withRecords(segments[deleted])
+			w.must(w.objects.Delete(w.Context(), names))
+			for _, name := range w.withRecords(segments[givenUp]) {
+				w.must(w.objects.Put(w.Context(), name, waiver))
+			}
+			w.wantNamed(w.env("b"), d.ID(), names)
+		})
+	}
+}
+
+func TestACorruptClosingSegmentBetweenCommitsCostsNothing(t *testing.T) {
+	withClosedCommits(t, func(w *world, d *db.DB, segments [][]string) {
+		w.must(w.objects.Put(w.Context(), slices.Max(segments[1]), []byte("ruined")))
+		w.wantKeys(dbtest.OpenIn(w, w.env("b"), d.ID(), db.Options{}), "a", "b", "c")
+	})
+}
+
+func TestAReplicatedClosingSegmentShowsThatACommitIsMissing(t *testing.T) {
+	withClosedCommits(t, func(w *world, d *db.DB, segments [][]string) {
+		w.must(w.objects.Delete(w.Context(), w.withRecords(segments[2])))
+		env := w.env("b")
+		search := salvage.Search{Store: env.Store, Cache: env.Cache, DB: d.ID(), At: backup.End}
+		search.Switches.Start = []byte("z")
+		found, err := salvage.Find(w.Context(), search)
+		w.must(err)
+		if found.Obstacle == "" || found.Known.Seq != d.Last().Seq || found.Last.Seq != d.Last().Seq-1 {
+			w.Errorf("it found %d commits of %d, and the obstacle %q", found.Last.Seq, found.Known.Seq, found.Obstacle)
 		}
 	})
 }

@@ -162,7 +162,7 @@ func TestAReaderWithALateListingTellsATrimmedSlotFromALostOne(t *testing.T) {
 
 		slots, err := bucket.List(w.Context(), layout.EpochPrefix(log, layout.SharedEpoch), "", objstore.MaxBatch)
 		w.must(err)
-		lost := slots[len(slots)-2].Name
+		lost := slots[len(slots)-3].Name // its closing segment comes between it and the last
 		w.must(bucket.Delete(w.Context(), []string{lost}))
 		if _, _, err := db.Peek(w.Context(), dbtest.NewEnv(w, late), m); !base.IsCorruption(err) || !strings.Contains(err.Error(), lost) {
 			w.Errorf("with %s lost, a reader got %v", lost, err)

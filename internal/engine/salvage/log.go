@@ -132,7 +132,7 @@ func (s *search) require(ctx context.Context, ref base.BlobRef) error {
 // followRemnants goes on through the segments, and the listed archives after an ID. It reads the segments
 // even if it cannot go on, since they tell how much has been lost.
 func (s *search) followRemnants(ctx context.Context, after base.ObjectID) error {
-	groups, err := s.segments(ctx)
+	groups, end, err := s.segments(ctx)
 	var archives []base.ObjectID
 	for id, name := range s.listed.All {
 		// An ancestor's log goes on past the fork, so only the timeline can say which of its archives are shared.
@@ -159,6 +159,9 @@ func (s *search) followRemnants(ctx context.Context, after base.ObjectID) error 
 	s.notice(groups, "no segment or archive with it is there")
 	if err == nil && !s.arrived {
 		err = s.noticeUnnamedLogs(ctx, after)
+	}
+	if s.goesOn() && end > s.Last.Seq {
+		s.Known, s.Obstacle = base.Commit{Seq: end, Time: s.Last.Time}, "its segment is missing, and its time is known only to be after the last that was recovered"
 	}
 	return err
 }
@@ -204,13 +207,13 @@ func (s *search) addArchive(ctx context.Context, id base.ObjectID, to map[base.S
 	return last, err
 }
 
-// segments returns the groups in every log that was in use since the last commit so far.
-func (s *search) segments(ctx context.Context) (map[base.Seq]wal.Group, error) {
+// segments returns the groups in every log that was in use since the last commit so far, and the last record that those logs refer to.
+func (s *search) segments(ctx context.Context) (_ map[base.Seq]wal.Group, last base.Seq, _ error) {
 	floors := make(map[wal.Epoch]base.Slot)
 	for i := 0; i == 0 || s.manifests[i-1].Archived.Seq > s.Last.Seq; i++ {
 		m, err := s.manifest(ctx, i)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		} else if m == nil {
 			break
 		}
@@ -224,17 +227,19 @@ func (s *search) segments(ctx context.Context) (map[base.Seq]wal.Group, error) {
 	all := make(map[base.Seq]wal.Group)
 	for e, floor := range floors {
 		var groups map[base.Seq]wal.Group
+		var end base.Seq
 		var err error
 		e.Floor = floor
 		if e.Stay.Shared() {
-			groups, err = sharedlog.Remnants(ctx, s.Store, s.DB, e.Stay, s.Last.Seq)
+			groups, end, err = sharedlog.Remnants(ctx, s.Store, s.DB, e.Stay, s.Last.Seq)
 		} else {
-			groups, err = s.log.Remnants(ctx, e)
+			groups, end, err = s.log.Remnants(ctx, e)
 		}
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		maps.Copy(all, groups)
+		last = max(last, end)
 	}
-	return all, nil
+	return all, last, nil
 }

@@ -37,7 +37,7 @@ func (s *search) noticeUnnamedLogs(ctx context.Context, after base.ObjectID) err
 		return err
 	}
 	for epoch := range epochs {
-		groups, err := s.log.Remnants(ctx, wal.Epoch{Number: epoch})
+		groups, _, err := s.log.Remnants(ctx, wal.Epoch{Number: epoch})
 		if err != nil {
 			return err
 		}

@@ -10,13 +10,13 @@ import (
 )
 
 // Remnants is wal.Log.Remnants for a database's stay in a shared log. It may leave out the records up to have.
-func Remnants(ctx context.Context, store *objstore.Client, db base.DatabaseID, stay wal.Stay, have base.Seq) (map[base.Seq]wal.Group, error) {
+func Remnants(ctx context.Context, store *objstore.Client, db base.DatabaseID, stay wal.Stay, have base.Seq) (map[base.Seq]wal.Group, base.Seq, error) {
 	l, member := log{id: stay.Log, store: store}, wal.Member{DB: db, Stay: stay.Number}
 	entries, err := store.List(ctx, layout.LogManifestPrefix(l.id), "", objstore.MaxBatch)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	slots := wal.Epoch{Number: layout.SharedEpoch}
+	slots := wal.Epoch{Number: layout.SharedEpoch, Stay: stay}
 	for _, entry := range entries {
 		number, _ := layout.ParseLogManifest(l.id, entry.Name)
 		if m, err := l.peek(ctx, number); err == nil && m.lastAtFloor(member) <= have {
@@ -29,11 +29,12 @@ func Remnants(ctx context.Context, store *objstore.Client, db base.DatabaseID, s
 
 // Traces is Remnants for all of a database's stays in a log, of which there may be none.
 func Traces(ctx context.Context, store *objstore.Client, db, id base.DatabaseID) (map[base.Seq]wal.Group, error) {
-	return log{id: id, store: store}.remnants(ctx, wal.Epoch{Number: layout.SharedEpoch}, func(m wal.Member) bool { return m.DB == db })
+	groups, _, err := log{id: id, store: store}.remnants(ctx, wal.Epoch{Number: layout.SharedEpoch}, func(m wal.Member) bool { return m.DB == db })
+	return groups, err
 }
 
-func (l log) remnants(ctx context.Context, slots wal.Epoch, wanted func(wal.Member) bool) (map[base.Seq]wal.Group, error) {
-	shared, err := l.slots().Remnants(ctx, slots)
+func (l log) remnants(ctx context.Context, slots wal.Epoch, wanted func(wal.Member) bool) (map[base.Seq]wal.Group, base.Seq, error) {
+	shared, end, err := l.slots().Remnants(ctx, slots)
 	groups := make(map[base.Seq]wal.Group)
 	for _, g := range shared {
 		parts, _ := wal.DecodeParts(g) // what cannot be read leaves a gap
@@ -43,5 +44,5 @@ func (l log) remnants(ctx context.Context, slots wal.Epoch, wanted func(wal.Memb
 			}
 		}
 	}
-	return groups, err
+	return groups, end, err
 }

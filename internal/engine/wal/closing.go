@@ -3,6 +3,7 @@ package wal
 import (
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 )
 
@@ -17,9 +18,12 @@ const CloseAfter = 500 * time.Millisecond
 // win acknowledges nothing. A successor may therefore pass over it without a wait, if those records have been given up.
 const closingNonce = 0
 
-func isClosing(data []byte) bool {
-	s, err := DecodeSegment(data)
-	return err == nil && s.Nonce == closingNonce && len(s.Groups) == 0
+// closedSlot returns the base of a closing segment, or zero for anything else. Whoever passes over the one must account for the other.
+func closedSlot(data []byte) base.Slot {
+	if s, err := DecodeSegment(data); err == nil && s.Nonce == closingNonce && len(s.Groups) == 0 && len(s.Trail) > 0 {
+		return s.Trail[0]
+	}
+	return 0
 }
 
 // planClosing takes in the highest win so far, and whether its records have been reported.

@@ -47,10 +47,12 @@ func (l Log) lastListedSegment(ctx context.Context, e Epoch) (base.Slot, error) 
 	if err != nil {
 		return 0, err
 	}
-	misses := 0
+	misses, closed := 0, base.Slot(0) // the base of a closing segment, unless that has been given up
 	for _, slot := range slices.Backward(slots) {
 		if e.Ended && slot > e.Last {
 			continue
+		} else if slot < closed {
+			break
 		}
 		data, err := l.Store.Peek(ctx, l.slotName(e.Number, slot), objstore.Range{}, l.occupantCheck(e.Number, slot))
 		switch {
@@ -61,9 +63,13 @@ func (l Log) lastListedSegment(ctx context.Context, e Epoch) (base.Slot, error) 
 			}
 		case err != nil:
 			return 0, err
-		case !IsSeal(data) && !isWaiver(data) && !(e.Ended && isClosing(data)):
+		case isWaiver(data) && slot == closed:
+			closed = 0
+		case e.Ended && closedSlot(data) != 0:
+			closed = closedSlot(data)
+		case !IsSeal(data) && !isWaiver(data):
 			return slot, nil
 		}
 	}
-	return e.Floor, nil
+	return max(e.Floor, closed), nil
 }

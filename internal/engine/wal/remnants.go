@@ -11,10 +11,11 @@ import (
 
 // Remnants returns, by their first records, the groups in those segments above an epoch's floor that are listed and
 // can be read. It is for a copy of the store that lacks some objects. Every one of them was durable in the original.
-func (l Log) Remnants(ctx context.Context, e Epoch) (map[base.Seq]Group, error) {
+// It also returns the last record that any of those segments holds or builds on, or for a shared log that of the epoch's stay.
+func (l Log) Remnants(ctx context.Context, e Epoch) (_ map[base.Seq]Group, end base.Seq, _ error) {
 	slots, err := l.listSlots(ctx, e)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var mu sync.Mutex
 	var reads errgroup.Group
@@ -25,6 +26,7 @@ func (l Log) Remnants(ctx context.Context, e Epoch) (map[base.Seq]Group, error) 
 			if s := l.peekSegment(ctx, e.Number, slot); s != nil {
 				mu.Lock()
 				defer mu.Unlock()
+				end = max(end, s.endOf(e.Stay))
 				for _, g := range s.Groups {
 					groups[g.First] = g
 				}
@@ -32,5 +34,18 @@ func (l Log) Remnants(ctx context.Context, e Epoch) (map[base.Seq]Group, error) 
 			return context.Cause(ctx)
 		})
 	}
-	return groups, reads.Wait()
+	err = reads.Wait()
+	return groups, end, err
+}
+
+func (s *Segment) endOf(stay Stay) base.Seq {
+	if !stay.Shared() {
+		return s.Last()
+	}
+	for _, end := range s.Ends {
+		if end.Stay == stay.Number {
+			return end.Last
+		}
+	}
+	return 0
 }

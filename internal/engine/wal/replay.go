@@ -52,15 +52,30 @@ func (l Log) Tail(ctx context.Context, epochs []Epoch, after base.Commit) ([]Gro
 }
 
 // readChain follows bases down from an epoch's last segment, until one builds on
-// no more than the record have. It returns the segments in slot order.
+// no more than the record have. It returns the segments in slot order. It does without
+// one that is lost, if its neighbours show that it had no records.
 func (l Log) readChain(ctx context.Context, e Epoch, have base.Seq) ([]*Segment, error) {
 	var chain []*Segment
 	for slots := []base.Slot{e.Last}; ; {
-		segments, err := l.readSegments(ctx, e.Number, slots)
+		segments, losses, err := l.readSegments(ctx, e.Number, slots)
 		if err != nil {
 			return nil, err
 		}
-		chain = append(chain, segments...)
+		var lost error // of the slots since the last in the chain
+		for i, s := range segments {
+			if s == nil {
+				lost = cmp.Or(lost, losses[i])
+			} else if lost != nil && s.Last() != chain[len(chain)-1].Durable {
+				return nil, lost
+			} else {
+				chain, lost = append(chain, s), nil
+			}
+		}
+		// A full trail may have stopped short of the neighbour, which the next will reach.
+		cutShort := len(slots) == maxTrail && chain[len(chain)-1].Slot <= slots[0]
+		if lost != nil && !cutShort && (len(chain) == 0 || chain[len(chain)-1].Durable > have) {
+			return nil, lost
+		}
 		oldest := chain[len(chain)-1]
 		if oldest.Durable <= have {
 			slices.Reverse(chain)
@@ -73,31 +88,39 @@ func (l Log) readChain(ctx context.Context, e Epoch, have base.Seq) ([]*Segment,
 	}
 }
 
-// readSegments reads slots that are known to have been won.
-func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Slot) ([]*Segment, error) {
+// readSegments reads slots that are known to have been won. For each it returns a segment, or else its corruption.
+func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Slot) ([]*Segment, []error, error) {
 	group, ctx := errgroup.WithContext(ctx)
-	segments := make([]*Segment, len(slots))
+	segments, losses := make([]*Segment, len(slots)), make([]error, len(slots))
 	for i, slot := range slots {
 		group.Go(func() error {
-			name := l.slotName(epoch, slot)
-			ctx, modified := objstore.AwaitingModified(ctx)
-			data, err := l.Store.Read(ctx, name, objstore.Range{}, orWaiver(l.slotCheck(epoch, slot, &segments[i])))
-			switch {
-			case err != nil:
-				return err
-			case isWaiver(data):
-				return &base.CorruptionError{Object: name, Err: errWaived}
-			case segments[i] == nil:
-				return &base.CorruptionError{Object: name, Err: errors.New("is a seal, but the log builds on it")}
+			segments[i], losses[i] = l.readSegment(ctx, epoch, slot)
+			if base.IsCorruption(losses[i]) {
+				return nil
 			}
-			for g := range segments[i].Groups {
-				segments[i].Groups[g].Landed = modified()
-			}
-			l.noteLanded(epoch, slot)
-			return nil
+			return losses[i]
 		})
 	}
-	return segments, group.Wait()
+	return segments, losses, group.Wait()
+}
+
+func (l Log) readSegment(ctx context.Context, epoch base.Epoch, slot base.Slot) (s *Segment, _ error) {
+	name := l.slotName(epoch, slot)
+	ctx, modified := objstore.AwaitingModified(ctx)
+	data, err := l.Store.Read(ctx, name, objstore.Range{}, orWaiver(l.slotCheck(epoch, slot, &s)))
+	switch {
+	case err != nil:
+		return nil, err
+	case isWaiver(data):
+		return nil, &base.CorruptionError{Object: name, Err: errWaived}
+	case s == nil:
+		return nil, &base.CorruptionError{Object: name, Err: errors.New("is a seal, but the log builds on it")}
+	}
+	for g := range s.Groups {
+		s.Groups[g].Landed = modified()
+	}
+	l.noteLanded(epoch, slot)
+	return s, nil
 }
 
 // salvageReads is how many slots Salvage reads at once.

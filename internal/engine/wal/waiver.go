@@ -39,7 +39,12 @@ func (l Log) Recover(ctx context.Context, e Epoch, after base.Commit) (_ []Group
 	if !errors.Is(err, errWaived) {
 		return tail, 0, err
 	}
-	for ; e.Last > e.Floor; e.Last-- {
+	for closed := base.Slot(0); e.Last > e.Floor; e.Last-- {
+		if e.Last == closed { // it has held a segment, so it must not be sealed as an empty slot
+			if _, err := l.readSegment(ctx, e.Number, closed); err != nil && !errors.Is(err, errWaived) {
+				return nil, 0, err
+			}
+		}
 		err := l.Store.Create(ctx, l.slotName(e.Number, e.Last), seal, l.occupantCheck(e.Number, e.Last))
 		taken, isTaken := errors.AsType[*objstore.TakenError](err)
 		if !isTaken {
@@ -48,7 +53,9 @@ func (l Log) Recover(ctx context.Context, e Epoch, after base.Commit) (_ []Group
 			}
 		} else if isWaiver(taken.Data) {
 			waivers++
-		} else if !isClosing(taken.Data) {
+		} else if slot := closedSlot(taken.Data); slot != 0 {
+			closed = slot
+		} else {
 			break
 		}
 	}
