@@ -34,9 +34,11 @@ func TestZombieIsRefusedAfterItsLogIsDeleted(t *testing.T) {
 	inWorld(t, func(w *world) {
 		zombie := w.open("a", db.Options{MergeEvery: 24 * time.Hour, CheckpointEvery: 24 * time.Hour})
 		w.commit(zombie, set("before", ""))
+		time.Sleep(time.Minute) // or its closing segment would meet a seal
 		successor := w.open("b", db.Options{})
 		w.commit(successor, set("after", ""))
 		time.Sleep(time.Hour)
+		w.must(zombie.Err())
 		for _, entry := range w.stored("log/00000001") {
 			if entry.Bytes > 20 {
 				w.Errorf("segment %s was not deleted", entry.Name)
