@@ -30,6 +30,8 @@ func (b *binder) afterInto(s *scope, name string, variable expr.Expr) expr.Expr 
 			break
 		} else if q != s.block || q.ast.QueryOpts.Distinct {
 			refuseLateRead()
+		} else if expr.OutgrowsVariable(variable, it.Column) {
+			refuse("An item of SELECT ... INTO cannot read a variable to which an earlier item gives another type; use two statements")
 		}
 		return b.build.JustAssigned(variable, it.Column)
 	}
@@ -48,7 +50,7 @@ func (q *block) checkInto(having expr.Expr, order []plan.SortKey) {
 	for _, it := range q.items {
 		if !isLate(it.value) {
 			continue
-		} else if it.early {
+		} else if it.early || q.mayBeBuffered(it, order) {
 			refuseLateRead()
 		}
 		late.Add(it.ID)
@@ -58,9 +60,36 @@ func (q *block) checkInto(having expr.Expr, order []plan.SortKey) {
 	}
 }
 
+// mayBeBuffered reports whether some plan of MySQL's computes an item into a temporary table, before it assigns any variable.
+func (q *block) mayBeBuffered(it *item, order []plan.SortKey) bool {
+	if !readsBesidesAssigned(it.value, func(reads plan.ColumnSet) bool { return !reads.Empty() }) {
+		return false
+	} else if len(q.windows) > 0 {
+		return true
+	} else if q.isGrouped() { // an item with an aggregate is computed last
+		return len(q.keys) > 0 && !readsBesidesAssigned(it.value, q.groupColumns().Meets)
+	}
+	sources := q.scope.visible.sources
+	return slices.ContainsFunc(order, func(key plan.SortKey) bool {
+		return len(sources) != 1 || sources[0].scan == nil || expr.Volatile(key.Value) ||
+			slices.ContainsFunc(q.items, func(by *item) bool { return plan.Reads(key.Value).Has(by.ID) && expr.Volatile(by.value) })
+	})
+}
+
+// readsBesidesAssigned reports whether e reads wanted columns other than through an earlier item's variable.
+func readsBesidesAssigned(e expr.Expr, wanted func(plan.ColumnSet) bool) bool {
+	switch e.(type) {
+	case *expr.JustAssigned:
+		return false
+	case *expr.Column, *plan.Subquery:
+		return wanted(plan.Reads(e))
+	}
+	return slices.ContainsFunc(e.Children(), func(child expr.Expr) bool { return readsBesidesAssigned(child, wanted) })
+}
+
 // refuseLateRead is for the places where MySQL's answer depends on its plan.
 func refuseLateRead() {
-	refuse("An item of SELECT ... INTO cannot read an earlier item's variable in a subquery, under DISTINCT, or to sort, group or filter by it; use two statements")
+	refuse("An item of SELECT ... INTO cannot read an earlier item's variable in a subquery, under DISTINCT, beside a column that is windowed, grouped or sorted, or to sort, group or filter by it; use two statements")
 }
 
 // assigningBlock returns the block whose items a statement assigns to variables, or nil.

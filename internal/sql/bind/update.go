@@ -159,12 +159,8 @@ func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 	}
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
 	if limit, ok := w.Input.(*plan.Limit); ok && ast.Limit != nil && limit.Offset == nil && len(w.Targets) == 1 &&
-		must(w.Targets[0].Table.CascadesToItself(b.ctx)) {
-		if indexGivesOrder(targets[0], ast.OrderBy) {
-			w.Limit, limit.Advisory = limit, true
-		} else {
-			w.EndsAtTakenRow = true
-		}
+		indexGivesOrder(targets[0], ast.OrderBy) && must(w.Targets[0].Table.CascadesToItself(b.ctx)) {
+		w.Limit, limit.Advisory = limit, true
 	}
 	b.out.Root = outer.defineCTEs(w)
 }

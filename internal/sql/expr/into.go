@@ -20,6 +20,16 @@ func (b *Builder) JustAssigned(variable, item Expr) Expr {
 	return &JustAssigned{Expr: item}
 }
 
+// OutgrowsVariable reports whether the type of a numeric user variable would lose part of an item.
+// MySQL converts the item to whatever each reader wants, which JustAssigned cannot.
+func OutgrowsVariable(variable, item Expr) bool {
+	was, now := kindOf(variable.Type()), kindOf(item.Type())
+	if _, isUsers := variable.(*UserVariable); !isUsers || !was.isNumber() || now == kindNull {
+		return false
+	}
+	return !now.isNumber() || was.isInteger() && (now == kindFloat || now == kindDecimal && scaleOf(item.Type()) > 0)
+}
+
 func (a *JustAssigned) Eval(env *Env) (any, error) {
 	v, err := a.Expr.Eval(env)
 	if err != nil || a.local == nil {

@@ -36,8 +36,6 @@ type Write struct {
 	// Limit is that of a DELETE whose cascades may delete rows that its input, which has no sort, has yet to yield. Those rows
 	// do not count towards it, so the Write does the counting, and in the input the node is Advisory.
 	Limit *Limit
-	// EndsAtTakenRow is for a DELETE with a LIMIT that MySQL would sort. It ends at the first row that its cascades have deleted.
-	EndsAtTakenRow bool
 
 	// The rest of a new row comes from defaults. With an Input or a File, there is one of
 	// Rows, which is evaluated for each of their rows. A nil expression is DEFAULT.

@@ -53,7 +53,10 @@ func retypesInPlace(from, to sql.Type) bool {
 	switch now := to.(type) {
 	case withMembers:
 		had, has := from.(withMembers).Values(), now.Values()
-		return len(had) <= len(has) && slices.Equal(had, has[:len(had)])
+		ignoresCase := strings.HasSuffix(was.Collation().Name(), "_ci")
+		return len(had) <= len(has) && slices.EqualFunc(had, has[:len(had)], func(a, b string) bool {
+			return a == b || ignoresCase && strings.EqualFold(a, b)
+		})
 	case sql.StringType:
 		return growsInPlace(from.(sql.StringType), now)
 	}

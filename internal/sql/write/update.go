@@ -127,11 +127,15 @@ func (e *edit) applyUpdate(p *pending) error {
 }
 
 // regenerate completes a row that has been assigned to. To MySQL an upsert assigns to every generated column.
+// One that a trigger has been shown with a new value does not go back to its old one.
 func (e *edit) regenerate(old, values sql.Row) error {
 	if err := e.run.judgeWarnings(); err != nil || !e.generates {
 		return err
 	}
-	misfit, err := e.rows.Regenerate(old, values, func(i int) bool { return e.Proposed != 0 || e.assigns(i) }, e.run.applying)
+	assigned := func(i int) bool {
+		return e.Proposed != 0 || e.assigns(i) || !row.Same(e.run.ctx, old[i], values[i])
+	}
+	misfit, err := e.rows.Regenerate(old, values, assigned, e.run.applying)
 	return cmp.Or(err, e.run.judgeWarnings(), e.run.tolerate(misfit))
 }
 
@@ -253,11 +257,8 @@ func (r *run) deleteUpToLimit() error {
 }
 
 func (e *edit) applyDelete(p *pending) error {
-	if e.run.ended {
-		return nil
-	} else if p.queued {
+	if p.queued {
 		if exists, err := e.refresh(&p.old, nil); !exists {
-			e.run.ended = e.run.EndsAtTakenRow
 			return err
 		}
 	}

@@ -79,7 +79,7 @@ func Compile(n *plan.Write, input Input) *Program {
 		cascades := first.Table.Referenced() && (n.Kind == plan.Replace || first.Proposed != 0)
 		p.readsFirst = scansTarget || scans > 0 && (first.Triggers != nil || cascades)
 	default:
-		p.readsFirst, p.repeatsRows = scans > 1 || n.EndsAtTakenRow, scans > 1
+		p.readsFirst, p.repeatsRows = scans > 1, scans > 1
 		scan, bare := n.Input.(*plan.Scan)
 		p.wholeTable = n.Kind == plan.Delete && bare && readsAll(scan) && first.Triggers == nil && !first.Table.Referenced() && n.Returning == nil
 	}
@@ -165,7 +165,6 @@ type run struct {
 	memory Memory
 	yield  func() error
 	left   int64  // how many more rows the Limit allows, if there is one
-	ended  bool   // see plan.Write.EndsAtTakenRow
 	edits  []edit // one for each target
 	single [1]edit
 
