@@ -75,11 +75,15 @@ type charge struct {
 	needsNTP      bool    // the dates lagged, so a freeze would bring them back too
 }
 
-// within doubles as it grows, so that it seldom has to be stored again.
+// within grows in steps, so that it seldom has to be stored again.
 func (ch *charge) within() time.Duration {
 	bound := time.Second
 	for bound < ch.spread.most-ch.spread.least+ch.forward+ch.back && bound > 0 {
-		bound *= 2
+		if bound < MaxUnexplained {
+			bound += min(bound, 4*time.Second)
+		} else {
+			bound *= 2
+		}
 	}
 	return max(bound, 0)
 }
