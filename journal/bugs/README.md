@@ -102,6 +102,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A commit has its time before it is durable](a-commit-is-dated-before-it-is-durable.md)
 - [A connection with autocommit on acknowledged writes that it never committed](autocommit-on-with-a-transaction-open.md)
 - [A consistent snapshot overruled `READ COMMITTED`](a-consistent-snapshot-overruled-read-committed.md)
+- [A copied bucket doubts the time since a crash (still open)](a-copied-bucket-doubts-the-time-since-a-crash.md)
 - [A copied bucket whose objects had no ETag did not open](a-copied-bucket-with-no-etags-did-not-open.md)
 - [A copy deadlocked its source](a-copy-deadlocked-its-source.md)
 - [A copy of an unfinished import was taken for a finished one](a-copy-of-an-unfinished-import-was-taken-for-finished.md)
@@ -112,6 +113,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A counter in a select list numbered the rows before they were sorted](ranks-followed-the-order-of-the-scan.md)
 - [A crash counted against its statement only after a restart](a-crash-counted-only-after-a-restart.md)
 - [A crash just after a thaw left an acknowledged commit dated early, with no doubt](a-crash-after-a-thaw-lost-the-doubt.md)
+- [A crash leaves a past outage in doubt (still open)](a-crash-leaves-a-past-outage-in-doubt.md)
 - [A crash that a client could repeat counted against nobody](a-crash-that-a-client-could-repeat-counted-against-nobody.md)
 - [A crashed node was never restarted](a-crashed-node-was-never-restarted.md)
 - [A crowd of small sessions filled a node, and a neighbour paid](a-crowd-of-small-sessions-made-a-neighbour-pay.md)
@@ -139,6 +141,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A disk cache of 1 MiB or less rewrote its files for ever](a-small-disk-cache-rewrote-its-files-for-ever.md)
 - [A division by zero failed a write in a mode that allows it](a-chosen-mode-refused-a-division-by-zero.md)
 - [A double or a time was rounded wrongly for its column](a-double-or-a-time-was-rounded-wrongly-for-its-column.md)
+- [A doubt was nearly twice as wide as its evidence](a-doubt-was-nearly-twice-as-wide-as-its-evidence.md)
 - [A drain while etcd was down left databases that no node would open](a-drain-without-etcd-left-databases-that-no-node-opened.md)
 - [A drained node did not replace an owner that had lost the store](a-drained-node-did-not-replace-an-owner-without-the-store.md)
 - [A dropped database's damage stopped an import](a-dropped-databases-damage-stopped-an-import.md)
@@ -148,6 +151,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A dump gave MySQL other generated values](a-dump-gave-mysql-other-generated-values.md)
 - [A dump lost an `ENUM`'s `CHARACTER SET binary`](a-dump-lost-the-binary-set-of-an-enum.md)
 - [A dump of several databases lacked an acknowledged commit](a-dump-of-several-databases-lacked-a-commit.md)
+- [A dump of two databases lacked commits after the clock was set back](a-dump-lacked-commits-after-the-clock-was-set-back.md)
 - [A dump that was cut short was imported if a complete one followed it](a-whole-dump-vouched-for-a-cut-one.md)
 - [A dump was empty, and reported success](a-dump-was-empty-and-reported-success.md)
 - [A dump with a hole was imported without its rows](a-dump-with-a-hole-was-imported.md)
@@ -192,6 +196,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A killed cutover left the import waiting](a-killed-cutover-left-the-import-waiting.md)
 - [A killed owner that nobody was watching is never replaced while etcd is down](not-a-bug-a-killed-owner-that-nobody-watched.md)
 - [A killed session still offered its named locks for a change of accounts](a-killed-session-still-offered-its-named-locks.md)
+- [A lagging `Date` leaves a right clock in doubt (still open)](a-lagging-date-leaves-a-right-clock-in-doubt.md)
 - [A large cascade at the source ended a move](a-large-cascade-ended-a-move.md)
 - [A large double in a JSON document was stored as an integer](a-large-double-in-a-document-became-an-integer.md)
 - [A large value recovered from a dropped column was lost](a-value-recovered-from-a-dropped-column-was-lost.md)
@@ -333,6 +338,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A replaced writer reported its successor's collection as corruption](a-replaced-writer-reported-corruption.md)
 - [A replay committed a transaction without a CALL that had succeeded](replay-used-an-earlier-savepoint.md)
 - [A replay executed another prepared statement than the one that had run](replay-executed-a-later-prepared-statement.md)
+- [A replay finds a row that was skipped (still open)](a-replay-finds-a-row-that-was-skipped.md)
 - [A replay gave a temporary table another's number](a-replay-gave-a-temporary-table-anothers-number.md)
 - [A replay hid the loss of a FOR UPDATE lock](replay-hid-the-loss-of-a-lock.md)
 - [A replay left out statements that mattered](replay-left-statements-out.md)
@@ -398,6 +404,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A slow replay made the writers of what it had only read time out](a-slow-replay-made-writers-time-out.md)
 - [A slow reply hid a freeze from a restore](a-slow-reply-hid-a-freeze.md)
 - [A slow upload interrupted an import](a-slow-upload-interrupted-an-import.md)
+- [A small step puts all earlier history in doubt (still open)](a-small-step-puts-all-earlier-history-in-doubt.md)
 - [A sorted `DELETE` took more rows than in MySQL](a-sorted-delete-took-more-rows-than-mysql.md)
 - [A spare keeps an idle node writing (still open)](a-spare-keeps-an-idle-node-writing.md)
 - [A spare kept clients waiting](a-spare-kept-clients-waiting.md)
@@ -503,6 +510,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [An ALTER replaced tokens that were read through a virtual column](an-alter-replaced-tokens-read-through-a-virtual-column.md)
 - [An earlier build's staging database was left behind](an-earlier-builds-staging-database-was-left-behind.md)
 - [An error in a condition that only one plan evaluates](not-a-bug-an-error-in-a-condition-that-is-skipped.md)
+- [An error of under 200 ms shifts a restore (still open)](an-error-of-under-200-ms-shifts-a-restore.md)
 - [An expired database with a copy gathered manifests](an-expired-database-with-a-copy-gathered-manifests.md)
 - [An idle connection kept its last statement, so a pool that stored images exhausted the node](idle-connections-kept-their-last-statement.md)
 - [An idle node stays marked as cut off from a store that is only slow](an-idle-node-stays-cut-off-from-a-slow-store.md)
@@ -621,6 +629,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [EXPLAIN of a statement with a hint failed in a procedure](explain-with-a-hint-failed-in-a-procedure.md)
 - [Failed rounds kept for ever the corrupt object that failed them](failed-rounds-kept-a-corrupt-object-for-ever.md)
 - [Fetches from cursors ignored the memory limit](fetches-from-cursors-ignored-the-memory-limit.md)
+- [Finds that have no test yet](finds-that-have-no-test-yet.md)
 - [Followed DDL had another result than at the source](followed-ddl-had-another-result.md)
 - [FOR SHARE in a function locked nothing](for-share-in-a-function-locked-nothing.md)
 - [Forwarded reads of images waited for each other, and lost their transactions](forwarded-reads-of-images-waited-for-each-other.md)
@@ -685,6 +694,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [One lost segment of a dead node's shared log shut databases that had nothing in it](a-lost-segment-shuts-every-member.md)
 - [One of two concurrent moves of a database fails with "database is closed"](concurrent-moves-fail-with-database-is-closed.md)
 - [One procedure that did not parse failed the listings of routines](one-procedure-failed-the-listings-of-routines.md)
+- [One round under a clock that was ahead spoiled a backup](a-clock-that-was-set-spoiled-a-backup.md)
 - [One search for a regular expression ignored KILL, and could take gigabytes](one-search-ignored-kill.md)
 - [One server of the store with a wrong clock held up commits, and multiplied manifests](one-wrong-server-held-up-commits.md)
 - [One session's short store timeout stopped other nodes' statements](a-short-store-timeout-retired-other-nodes-copies.md)
@@ -741,6 +751,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Some averages, doubles and dates were converted otherwise than in MySQL](averages-and-dates-were-converted-otherwise.md)
 - [Some DDL restarted a whole import](some-ddl-restarted-a-whole-import.md)
 - [Some of MariaDB's DDL blocked a cutover](mariadbs-spellings-blocked-a-cutover.md)
+- [Some rare writes still differ from MySQL](rare-writes-still-differ-from-mysql.md)
 - [Some roundings gave no note](some-roundings-gave-no-note.md)
 - [Spatial functions took unbounded time and memory](spatial-functions-took-unbounded-time-and-memory.md)
 - [Stalled databases held up a neighbour's large writes](stalled-databases-held-up-a-neighbours-large-writes.md)
