@@ -71,7 +71,7 @@ Whatever confirms a lease without saying that it has waited, as a job, a backup 
 
 ### What it costs
 
-The mix was offered 5,000 transactions and 5,000 reads a second for 15 s, three times in turn with a27956d1. The cluster was the owner and a drained peer on loopback, on ten cores. Between zones, add their round trip to every statement.
+The mix was offered 5,000 transactions and 5,000 reads a second for 15 s, three times in turn with a27956d1, at first before the testers' fixes. The cluster was the owner and a drained peer on loopback, on ten cores. Between zones, add their round trip to every statement.
 
 | case | commits a second | a cached read's median, ms | a transaction's median, and p99, ms | CPU for a commit, µs |
 |---|---|---|---|---|
@@ -81,6 +81,19 @@ The mix was offered 5,000 transactions and 5,000 reads a second for 15 s, three 
 | after | 4,984-5,021 | 1.0 | 138-141, 161-168 | 898-900 |
 | alone, 2,000 connections, before | 4,392-4,428 | 0.7 | 105-106, 288-298 | 1,068-1,176 |
 | after, with too few connections to keep up | 3,661-3,801 | 2,847-3,234 | 2,968-3,326, 6,656-7,340 | 947-1,020 |
+
+045f3aaf, which also has the fixes of doubts, closing segments and values, was timed in the same way.
+
+| case | commits a second | a cached read's median, ms | a transaction's median, and p99, ms | CPU for a commit, µs |
+|---|---|---|---|---|
+| cluster, defaults, before | 4,399-4,435 | 0.7-0.9 | 106-107, 293-296 | 1,037-1,060 |
+| after | 4,361-4,443 | 1.3-1.4 | 107-110, 298-307 | 1,178-1,183 |
+| cluster, `CALL`, before | 4,982-5,008 | 0.6-0.8 | 138-142, 168-173 | 757-809 |
+| after | 4,998-5,044 | 1.0-1.1 | 136-143, 163-170 | 941-970 |
+| alone, 4,000 connections, before | 4,394-4,414 | 0.6-0.9 | 106-111, 295-306 | 1,067-1,131 |
+| after | 4,345-4,412 | 159-160 | 282-283, 732-786 | 863-886 |
+
+The rate holds everywhere. A cluster pays 13 to 21% more CPU. A lone node pays about 160 ms for each read and transaction, and needs the connections to wait in. Three earlier runs of that last case did not open their pool in 100 s.
 
 ### What it does not cover
 
