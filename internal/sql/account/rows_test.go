@@ -216,7 +216,10 @@ func TestAMigrationThatCrashesLeavesEveryAccountInOneFormOrTheOther(t *testing.T
 
 			var migration sync.WaitGroup
 			var failure error
-			migration.Go(func() { failure = migrate(n) })
+			migration.Go(func() {
+				time.Sleep(time.Microsecond) // or it would race with the first crash
+				failure = migrate(n)
+			})
 			time.Sleep(crashAfter)
 			manager.DB().Abort()
 			migration.Wait()
