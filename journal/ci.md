@@ -101,3 +101,10 @@ Both came under `-race`, on 32 cores that much other work was sharing. Both caus
 - **`TestAnAccountThatKeepsEndingNodesIsHeldOff`.** A restart and two commands took longer than the 30 s suspension that they were to show. It [now outlasts a restart](bugs/a-suspension-ended-before-its-node-was-back.md).
 
 At a load of 170, and a lower priority than the other work, `TestNothingCommitsOnceReadOnlyHasReturned` failed once under `-race`. A node logged nothing for 5 s, and its call to the system database's owner was then found cut, which gave the documented 50002. It was not traced further, and the test is unchanged.
+
+## Four failures of 045f3aaf, on an idle machine
+
+- **The linter** walked through a folder that `release` was deleting. `bin` is now outside the module.
+- **A test of migration** raced its first crash with the migration, under `-race`. Their order is now fixed.
+- **`TestSlowACommittedDropUserObeysTheStoreTimeout` is open.** Both cases got 50004 after 4.001 s. If the account had been dropped by then, that error is false. Six more runs did not show it.
+- **`promisecheck` is open.** In a planned move, a prepare timed out with 50004, as it may. The `ROLLBACK` after it then got the same error at once.
