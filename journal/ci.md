@@ -107,4 +107,4 @@ At a load of 170, and a lower priority than the other work, `TestNothingCommitsO
 - **The linter** walked through a folder that `release` was deleting. `bin` is now outside the module.
 - **A test of migration** raced its first crash with the migration, under `-race`. Their order is now fixed.
 - **`TestSlowACommittedDropUserObeysTheStoreTimeout` is open.** Both cases got 50004 after 4.001 s. If the account had been dropped by then, that error is false. Six more runs did not show it.
-- **`promisecheck` is open.** In a planned move, a prepare timed out with 50004, as it may. The `ROLLBACK` after it then got the same error at once.
+- **`promisecheck`** [lacked a documented case](bugs/the-judge-took-a-rollbacks-report-for-a-timeout.md), in which a `ROLLBACK` repeats the error of a prepare.

@@ -126,7 +126,7 @@ func (v *verdict) errors(e *Entry) {
 		}
 		v.counts[fmt.Sprint("error ", s.Code)]++
 		switch c := s.Code; {
-		case v.turnedAway(e, s), repeatsLoss(e, s):
+		case v.turnedAway(e, s), repeatsLoss(e, s), v.retellsLoss(e, s):
 		case v.flooded && strings.Contains(s.Reply, "the node is overloaded"):
 			v.refusal(e, s)
 		case e.Kind == "long statement" && (c > 50000 && c < 50005 || c == -1 && s.End-s.Start > 1e6 || c == 1317 && strings.Contains(s.Reply, "is stopping")) &&

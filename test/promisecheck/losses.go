@@ -16,6 +16,8 @@ var (
 	mayDeadlock     = regexp.MustCompile(`^(INSERT|UPDATE|DELETE|REPLACE|COMMIT)|FOR (UPDATE|SHARE)`)
 	mayOpen         = regexp.MustCompile(`^(BEGIN|START TRANSACTION|SET autocommit = 0|LOCK TABLES|CALL (settle|toggle|handle|falter))`)
 	acknowledgement = regexp.MustCompile(`^(BEGIN|ROLLBACK)$`)
+	// A driver or a framework may keep the errors of these to itself, as it may those of a prepare.
+	incidental = regexp.MustCompile(`^(SHOW|EXPLAIN|SAVEPOINT|ROLLBACK TO|USE|SET (@|time_zone)|SELECT (1|DATABASE\(\))$)`)
 )
 
 // noteLoss keeps track of whether the session must say ROLLBACK or BEGIN before it goes on.
@@ -38,6 +40,33 @@ func repeatsLoss(e *Entry, s Step) bool {
 	wasInDoubt := slices.ContainsFunc(e.Steps, func(a Step) bool { return a.End == e.Lost && a.Code == 50002 })
 	return e.Lost != 0 && s.Start >= e.Lost && !acknowledged && !acknowledgement.MatchString(s.SQL) &&
 		(slices.Contains([]int{1213, 50001, 50003, 50004}, s.Code) || s.Code == 50002 && wasInDoubt)
+}
+
+// retellsLoss says whether a ROLLBACK failed as docs/errors.md says that it must. Its transaction may have been shown provisional
+// reads, for which a success would vouch, and only the command before it, which the application may not hear from, has told of the loss.
+func (v *verdict) retellsLoss(e *Entry, s Step) bool {
+	if s.SQL != "ROLLBACK" || s.Code <= 0 {
+		return false
+	}
+	var lost *Entry
+	var last Step
+	for _, other := range v.all {
+		if other.Session != e.Session {
+			continue
+		}
+		if other.Steps == nil && other.Start < s.Start && other.Start > last.Start { // the judge has kept none of its steps
+			lost, last = other, Step{Start: other.Start}
+		}
+		for _, step := range slices.Concat(other.Steps, other.succeeded) {
+			if step.Start < s.Start && step.Start > last.Start {
+				lost, last = other, step
+			}
+		}
+	}
+	if lost == nil || last.Code != s.Code || lost.Lost != last.End || !lost.Hasty && (lost.DB != "piped" || lost.Durable) {
+		return false
+	}
+	return last.Reply == fmt.Sprintf("%s, %v", s.Reply, errInPrepare) || last.Reply == s.Reply && incidental.MatchString(last.SQL)
 }
 
 // acknowledgeLoss ends a lost transaction in either way. BEGIN would commit whatever was wrongly left of it.

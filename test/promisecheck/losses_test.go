@@ -68,3 +68,37 @@ func TestAKnownLossExcusesNoNewDoubtAndNothingAfterItsRollback(t *testing.T) {
 		}
 	}
 }
+
+func TestARollbackMayOnlyRetellALossThatTheApplicationMayHaveMissed(t *testing.T) {
+	const (
+		timeout  = "Error 50004 (40000): lease not confirmed: context deadline exceeded"
+		prepared = timeout + ", in its prepare"
+	)
+	piped := Entry{DB: "piped", Session: 7, Lost: 42e6, Timeout: 1e6}
+	for _, c := range []struct {
+		name     string
+		lost     Entry
+		q, reply string
+		between  []*Entry
+		broken   bool
+	}{
+		{"a prepare in a pipelined database", piped, "UPDATE ctr", prepared, nil, false},
+		{"SHOW in a pipelined database", piped, "SHOW TABLES", timeout, nil, false},
+		{"provisional reads", Entry{DB: "main", Hasty: true, Session: 7, Lost: 42e6, Timeout: 1e6}, "UPDATE ctr", prepared, nil, false},
+		{"no provisional reads", Entry{DB: "main", Session: 7, Lost: 42e6, Timeout: 1e6}, "UPDATE ctr", prepared, nil, true},
+		{"durable reads", Entry{DB: "piped", Durable: true, Session: 7, Lost: 42e6, Timeout: 1e6}, "UPDATE ctr", prepared, nil, true},
+		{"a write that told of the loss", piped, "UPDATE ctr", timeout, nil, true},
+		{"another error", piped, "UPDATE ctr", "Another deadline, in its prepare", nil, true},
+		{"another session's loss", Entry{DB: "piped", Session: 8, Lost: 42e6, Timeout: 1e6}, "UPDATE ctr", prepared, nil, true},
+		{"no open transaction", Entry{DB: "piped", Session: 7, Timeout: 1e6}, "UPDATE ctr", prepared, nil, true},
+		{"a later transaction", piped, "UPDATE ctr", prepared, []*Entry{{Session: 7, Start: 42.5e6}}, true},
+		{"a loss that itself came early", Entry{DB: "piped", Session: 7, Lost: 42e6, Timeout: 2e6}, "UPDATE ctr", prepared, nil, true},
+	} {
+		c.lost.Steps = []Step{{c.q, 41e6, 42e6, c.reply, 50004}}
+		move := &Entry{Type: "fault", Kind: "slow-move", Start: 40e6, End: 80e6}
+		rollback := &Entry{DB: c.lost.DB, Session: 7, Start: 43e6, Timeout: 1e6, Steps: []Step{{"ROLLBACK", 43e6, 43e6, timeout, 50004}}}
+		if got := judge(append(c.between, move, &c.lost, rollback)).broken; len(got) > 0 != c.broken {
+			t.Errorf("%s: the broken rules are %v", c.name, got)
+		}
+	}
+}
