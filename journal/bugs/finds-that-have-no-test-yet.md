@@ -10,4 +10,3 @@ Independent testers and a review found these. All are open.
 - A corrupt mark of a `file://` backup stops `backup --all`. `varve upgrade` stops at a corrupt tenant.
 - Four kills by hand, or two that leave one node, still suspend a harmless query.
 - A bad value in a join's key can fail a write that does not select its row.
-- Grants outlive `DROP PROCEDURE`, and cover a new one of that name.

@@ -56,6 +56,8 @@ type Host interface {
 	Sources(ctx *sql.Context) (storage.Sources, error)
 	CreateDatabase(ctx *sql.Context, name string) error
 	DropDatabase(ctx *sql.Context, name string) error
+	// RevokeRoutine removes every grant on a procedure or a function. No rollback undoes it, but it can be repeated.
+	RevokeRoutine(ctx *sql.Context, database string, of parse.Object, name string) error
 
 	// Bind binds a statement, and leaves its privileges unchecked. With options.Confined, the statement is part of stored code.
 	Bind(ctx *sql.Context, ast sqlparser.Statement, options bind.Options, in procedure.Variables) (*plan.Statement, error)

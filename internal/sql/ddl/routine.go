@@ -164,6 +164,8 @@ func (r *runner) routineToChange(of parse.Object, n name, ifExists bool) (*stora
 func (r *runner) dropRoutine(of parse.Object, n name, ifExists bool) {
 	if d, stored := r.routineToChange(of, n, ifExists); stored != nil {
 		check(d.SetRoutine(r.ctx, of, n.Name, nil))
+		// No transaction spans both. The grants go before the commit, so that a crash cannot leave them to a later routine of this name.
+		check(r.host.RevokeRoutine(r.ctx, d.Name(), of, n.Name))
 	}
 }
 

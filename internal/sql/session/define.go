@@ -8,10 +8,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/output"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/privilege"
@@ -154,6 +156,15 @@ func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 	h.run.AddIf(err == nil, rerun.TookEffect)
 	if err == nil && system.SameName(h.state.GetCurrentDatabase(), name) {
 		h.state.SetCurrentDatabase("")
+	}
+	return err
+}
+
+func (h *definitionHost) RevokeRoutine(ctx *sql.Context, database string, of parse.Object, name string) error {
+	revoked, err := account.RevokeRoutine(ctx, h.engine.system, database, name, of == parse.FunctionObject)
+	h.run.AddIf(revoked, rerun.TookEffect)
+	if revoked && h.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_AlterRoutine, Database: database}}) != nil {
+		h.run.addIrreversible() // it has revoked the grant that a second run would need
 	}
 	return err
 }
