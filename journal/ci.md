@@ -106,5 +106,7 @@ At a load of 170, and a lower priority than the other work, `TestNothingCommitsO
 
 - **The linter** walked through a folder that `release` was deleting. `bin` is now outside the module.
 - **A test of migration** raced its first crash with the migration, under `-race`. Their order is now fixed.
-- **`TestSlowACommittedDropUserObeysTheStoreTimeout` is open.** Both cases got 50004 after 4.001 s. If the account had been dropped by then, that error is false. Six more runs did not show it.
 - **`promisecheck`** [lacked a documented case](bugs/the-judge-took-a-rollbacks-report-for-a-timeout.md), in which a `ROLLBACK` repeats the error of a prepare.
+- **`TestSlowACommittedDropUserObeysTheStoreTimeout`** got 50004 after 4.001 s, and CI then refused a commit for it. We feared a false "not committed". A stack showed that the statement failed in its first read of the accounts, before it had written anything, so the error was true.
+  The test began its outage at the first segment of over 100 bytes, and that had been some other write. It now waits for the segment that holds the drop. It also took "disconnected" for a wrong answer to a dropped account, which is the documented one.
+  Before, 14 of 24 processes failed side by side. After, none of 24 did, in three runs each.

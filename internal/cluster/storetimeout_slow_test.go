@@ -3,6 +3,7 @@
 package cluster_test
 
 import (
+	"bytes"
 	"context"
 	"strings"
 	"sync/atomic"
@@ -83,16 +84,17 @@ func TestSlowOpeningADatabaseObeysTheStoreTimeout(t *testing.T) {
 	}
 }
 
-// lastCommit is a bucket that calls a function after each commit is written to the system database's log.
+// lastCommit is a bucket that calls a function after a segment of the system database's log is written that holds some text.
+// Its size would not do, since one that only renews the lease can be as long as a commit.
 type lastCommit struct {
 	objstore.Bucket
+	holding string
 	written func()
 }
 
 func (b lastCommit) Create(ctx context.Context, name string, data []byte) error {
-	const leaseBytes = 100 // more than a segment that only renews the lease
 	err := b.Bucket.Create(ctx, name, data)
-	if err == nil && len(data) > leaseBytes && strings.Contains(name, base.SystemDatabase.String()+"/log/") {
+	if err == nil && bytes.Contains(data, []byte(b.holding)) && strings.Contains(name, base.SystemDatabase.String()+"/log/") {
 		b.written()
 	}
 	return err
@@ -107,7 +109,7 @@ func TestSlowACommittedDropUserObeysTheStoreTimeout(t *testing.T) {
 func dropUserAsTheStoreFails(t *testing.T, outage simstore.Outage) {
 	var armed atomic.Pointer[simstore.Store]
 	r := newRig(t, func(cfg *server.Config) {
-		cfg.Bucket = lastCommit{cfg.Bucket, func() {
+		cfg.Bucket = lastCommit{cfg.Bucket, `"accounts":3}`, func() { // root is the first change, and the new user the second
 			if store := armed.Swap(nil); store != nil {
 				store.SetFaults(simstore.Faults{Outage: outage})
 				time.Sleep(time.Second) // which outlasts the lease
@@ -136,7 +138,7 @@ func dropUserAsTheStoreFails(t *testing.T, outage simstore.Outage) {
 		t.Fatal("with a timeout of 3 s, there is no answer after 18 s")
 	}
 	for _, u := range dropped {
-		if answer := <-u.start("select 1"); !strings.HasPrefix(answer, "error") {
+		if answer := <-u.start("select 1"); !strings.HasPrefix(answer, "error") && answer != "disconnected" {
 			t.Errorf("the dropped account got %s", answer)
 		}
 	}
@@ -152,7 +154,7 @@ func dropUserAsTheStoreFails(t *testing.T, outage simstore.Outage) {
 func TestSlowAShortStoreTimeoutInCreateDatabaseCostsOtherNodesNothing(t *testing.T) {
 	var armed atomic.Pointer[simstore.Store]
 	r := newRig(t, func(cfg *server.Config) {
-		cfg.Bucket = lastCommit{cfg.Bucket, func() {
+		cfg.Bucket = lastCommit{cfg.Bucket, `"name":"e"`, func() {
 			if store := armed.Swap(nil); store != nil {
 				store.SetFaults(simstore.Faults{Outage: simstore.Refuse})
 				time.Sleep(time.Second) // which outlasts the lease
@@ -164,6 +166,9 @@ func TestSlowAShortStoreTimeoutInCreateDatabaseCostsOtherNodesNothing(t *testing
 	bystander := r.dial("c", "root@/").must("set varve_store_timeout = 1", "show databases")
 	armed.Store(r.store)
 	t.Log(creator.run("create database e"))
+	if armed.Load() != nil {
+		t.Fatal("the store was to fail just after it had taken the commit")
+	}
 	time.Sleep(3 * time.Second)
 	bystander.expect("(1)", "select 1")
 }
