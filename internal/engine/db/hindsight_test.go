@@ -3,6 +3,7 @@ package db_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -241,6 +242,7 @@ func TestANodeWithdrawsItsDoubtWhenItOpensTheDatabaseAgain(t *testing.T) {
 		s.hearDates()
 		s.openAgain()
 		s.wantAsOf(at+1_000_000, "during")
+		synctest.Wait() // for the manifest: no read waits until a withdrawal is stored
 		s.Abort()
 		s.successor(s.ID()).wantAsOf(at+1_000_000, "during")
 	})
