@@ -4,7 +4,6 @@ Independent testers and a review found these. All are open.
 
 - **A spare serves a copy**, if that has no record of its address or has the original's, and predates the owner's restart. It then lacks commits.
 - **Giving up a segment drops another in silence**, if that one and its closing segment are both gone.
-- **A witness that is frozen along with its node** vouches for a lapsed lease. So do the store's dates, if they fall behind by as much.
 - A corrupt record of addresses stops every start until `varve adopt`, and `varve check` does not see it.
 - After a deleted last segment, a client that retries with pauses gets 50001, and never 50007.
 - A corrupt mark of a `file://` backup stops `backup --all`. `varve upgrade` stops at a corrupt tenant.
