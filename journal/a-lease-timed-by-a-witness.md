@@ -66,7 +66,7 @@ Whatever confirms a lease without saying that it has waited, as a job, a backup 
 - **With none, statements that arrive in one read of the socket** share a question, so a pipeline still shares its waits. Such a node answers nothing during an outage, not even a login or `SELECT 1`.
 - **Only an answer makes a node alone.** At first silent peers did, and the same tester read for a whole lease on a node whose network came back late.
 - **Locks.** Once a witness has shown a freeze of over 2 s, the next statement or commit of a holder confirms its locks' leases. In a cluster the holder of a named lock is disconnected, since a rival's claim may have come and gone.
-- **A lone node's feed does not ask.** It did at first, for each batch, and an independent tester found it 95 times slower. It has no commit from after a freeze until some request has asked.
+- **A lone node's feed does not ask.** It did at first, for each batch, and an independent tester found it 95 times slower. It has no commit from after a freeze until some request has asked. [One that it relays does ask](bugs/a-relayed-feed-outlasted-a-revoke-after-a-freeze.md).
 - **A `file://` store needs no witness**, as its successor would be on the same machine.
 
 ### What it costs

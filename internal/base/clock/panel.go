@@ -131,8 +131,8 @@ func (p *Panel) Check(ctx context.Context) error {
 	return nil
 }
 
-// Alone reports whether there was no peer at the last answer, so that each question costs a trip to the store. Silence does not make it so.
-func (p *Panel) Alone() bool { return p != nil && p.alone.Load() }
+// Alone reports whether there is no peer, nor was at the last answer, so that each question costs a trip to the store. Silence does not make it so.
+func (p *Panel) Alone() bool { return p != nil && p.alone.Load() && len(*p.peers.Load()) == 0 }
 
 // Horizon returns the earliest instant that was less than age old, by the witness's clock, at the last answer.
 func (p *Panel) Horizon(age time.Duration) Instant {

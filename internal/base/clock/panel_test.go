@@ -125,6 +125,18 @@ func TestSilenceConfirmsNothing(t *testing.T) {
 	})
 }
 
+func TestANodeIsNoLongerAloneOnceAPeerIsBack(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.SetPeers(nil)
+		c.beginLease()
+		before := c.Alone()
+		c.SetPeers([]*clock.Witness{&c.peers[0].Witness})
+		if !before || c.Alone() {
+			c.Errorf("alone is %v without a peer, and then %v with one", before, c.Alone())
+		}
+	})
+}
+
 func TestAnAnswerFromBeforeAFreezeServesNoLaterRequest(t *testing.T) {
 	inCourt(t, func(c *court) {
 		began := c.beginLease()

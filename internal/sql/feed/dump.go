@@ -50,6 +50,7 @@ type dump struct {
 	last     base.Seq     // the latest commit when it asked
 	taken    int          // how many events of the next commit have been dealt with
 	repeats  int          // how many of those a new owner has yet to send again
+	relayed  bool         // see extent
 	file     binlog.File
 	offset   uint64 // in the file; zero until an owner has answered
 	resumeAt uint64 // the client has the file's events before this offset
@@ -135,7 +136,7 @@ func (d *dump) follow() error {
 
 // authorize fails once the account or the database is no longer what it was.
 func (d *dump) authorize() error {
-	if err := d.service.Catalog.SyncForStream(d.ctx); err != nil {
+	if err := d.service.Catalog.SyncForStream(d.ctx, d.relayed); err != nil {
 		return err
 	}
 	name := d.sub.Database.Name
@@ -152,7 +153,7 @@ func (d *dump) hangUp() { d.HangUp() }
 func (d *dump) begin(e extent) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.repeats = d.taken
+	d.repeats, d.relayed = d.taken, e.relayed
 	if d.offset != 0 {
 		return nil
 	}

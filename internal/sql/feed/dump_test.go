@@ -25,7 +25,7 @@ func TestAStreamGoesOnFromWhereverItsOwnerWasLost(t *testing.T) {
 			}
 			return err
 		}}
-		err := d.begin(extent{d.sub.After, commits})
+		err := d.begin(extent{After: d.sub.After, Last: commits})
 		for seq := d.sub.After + 1; seq <= commits && err == nil; seq++ {
 			err = encoder.Add(t.Context(), base.Commit{Seq: seq}, nil)
 		}
@@ -48,6 +48,16 @@ func TestAStreamGoesOnFromWhereverItsOwnerWasLost(t *testing.T) {
 				t.Errorf("owners that were lost after %d and %d events gave %d bytes, not %d", first, second, len(got), len(whole))
 			}
 		}
+	}
+}
+
+func TestAStreamKnowsWhetherItsPresentOwnerIsAnotherNode(t *testing.T) {
+	d := &dump{offset: binlog.FirstOffset}
+	if err := deliver([]byte{extentFrame, '{', '}'}, d); err != nil || !d.relayed {
+		t.Errorf("after a peer's answer, relayed is %v: %v", d.relayed, err)
+	}
+	if err := d.begin(extent{}); err != nil || d.relayed {
+		t.Errorf("after this node's answer, relayed is %v: %v", d.relayed, err)
 	}
 }
 

@@ -29,6 +29,8 @@ type subscription struct {
 type extent struct {
 	After base.Seq `json:"after"`
 	Last  base.Seq `json:"last"`
+
+	relayed bool // the owner is another node
 }
 
 // sink takes an owner's answers.
@@ -68,7 +70,7 @@ func (s *Service) publish(ctx context.Context, sub subscription, to sink) error 
 		err = c.seek(ctx, sub)
 	}
 	if err == nil {
-		err = to.begin(extent{c.after, c.last})
+		err = to.begin(extent{After: c.after, Last: c.last})
 	}
 	if err == nil {
 		err = contain.Run(func() error { return c.publish(ctx, sub, to) })

@@ -150,6 +150,7 @@ func deliver(frame []byte, to sink) error {
 	case err != nil:
 		return err
 	case frame[0] == extentFrame:
+		message.relayed = true
 		return to.begin(message.extent)
 	case message.Elsewhere != nil:
 		return message.Elsewhere

@@ -110,9 +110,9 @@ func (c *Catalog) SyncWitnessed(ctx context.Context) error {
 }
 
 // SyncForStream is SyncWitnessed for the next piece of a stream of commits. A node that is alone does not wait for the store:
-// it has only its own commits, and whoever began one after a freeze has waited already.
-func (c *Catalog) SyncForStream(ctx context.Context) error {
-	if c.system.Witnesses().Alone() {
+// whoever began one of its own commits after a freeze has waited already. That does not hold for those that it relays.
+func (c *Catalog) SyncForStream(ctx context.Context, relayed bool) error {
+	if !relayed && c.system.Witnesses().Alone() {
 		return c.Sync(ctx)
 	}
 	return c.SyncWitnessed(ctx)

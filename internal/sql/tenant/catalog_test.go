@@ -44,7 +44,7 @@ func TestOneNameLeavesABoundedNumberOfTombstones(t *testing.T) {
 	}
 }
 
-func TestALoneNodesStreamsDoNotAskTheStoreForEachPiece(t *testing.T) {
+func TestALoneNodesStreamsAskTheStoreOnlyForRelayedPieces(t *testing.T) {
 	checked := clock.NewChecked(clock.Runtime())
 	var questions atomic.Int64
 	defer checked.Convene(&clock.Witness{Read: func(context.Context) (clock.Instant, error) {
@@ -55,12 +55,15 @@ func TestALoneNodesStreamsDoNotAskTheStoreForEachPiece(t *testing.T) {
 	cache := system.NewCache(system.Local{Opener: host}, checked)
 	defer cache.Close()
 	c := NewCatalog(host, cache, account.NewTables())
-	for range 10 {
-		if err := c.SyncForStream(t.Context()); err != nil {
-			t.Fatal(err)
+	for i, want := range []int64{1, 11} {
+		relayed := i == 1
+		for range 10 {
+			if err := c.SyncForStream(t.Context(), relayed); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if got := questions.Load(); got != 1 {
-		t.Errorf("it asked %d times", got)
+		if got := questions.Load(); got != want {
+			t.Errorf("with relayed %v, it has asked %d times, not %d", relayed, got, want)
+		}
 	}
 }
