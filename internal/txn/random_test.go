@@ -140,48 +140,69 @@ type fuzzer struct {
 	wishes *wishes // may be nil unless it claims
 }
 
-// wishes has the keys that open transactions have asked to lock for writing.
+// wishes has the keys that open transactions have locked for writing, or are asking for.
 type wishes struct {
 	mu   sync.Mutex
-	open map[*fuzzer][]string
-	met  map[*fuzzer][]string // those of the others, while it is in during
+	open map[*fuzzer][]*wish
+	met  map[*fuzzer][]*wish // those of the others, while it is in during
 }
 
-func (w *wishes) add(f *fuzzer, key string) {
+type wish struct {
+	key     string
+	granted time.Time // by the virtual clock; zero while it waits, and if it has failed
+}
+
+// ask runs a request that locks key if it succeeds.
+func (w *wishes) ask(f *fuzzer, key string, request func() error) error {
 	if w == nil {
-		return
+		return request()
 	}
+	asked := &wish{key: key}
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.open[f] = append(w.open[f], key)
+	w.open[f] = append(w.open[f], asked)
 	for other := range w.met {
 		if other != f {
-			w.met[other] = append(w.met[other], key)
+			w.met[other] = append(w.met[other], asked)
 		}
 	}
+	w.mu.Unlock()
+	err := request()
+	if err == nil || errors.Is(err, ErrConflict) { // a conflict may be found just after the grant
+		asked.granted = time.Now()
+	}
+	return err
 }
 
+// end follows the release of all of a transaction's locks. A restart keeps them, unless it has lost a deadlock.
 func (w *wishes) end(f *fuzzer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.open, f)
 }
 
-// during returns the keys that others may have had locked while a function ran.
-func (w *wishes) during(f *fuzzer, run func()) []string {
+// during runs a function. Once all requests have ended, its result gives the keys that others had locked by the time that it returned.
+func (w *wishes) during(f *fuzzer, run func()) func() []string {
 	w.mu.Lock()
 	w.met[f] = nil
-	for other, keys := range w.open {
+	for other, open := range w.open {
 		if other != f {
-			w.met[f] = append(w.met[f], keys...)
+			w.met[f] = append(w.met[f], open...)
 		}
 	}
 	w.mu.Unlock()
 	run()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	defer delete(w.met, f)
-	return w.met[f]
+	met, ended := w.met[f], time.Now()
+	delete(w.met, f)
+	return func() (keys []string) {
+		for _, m := range met {
+			if !m.granted.IsZero() && !m.granted.After(ended) {
+				keys = append(keys, m.key)
+			}
+		}
+		return keys
+	}
 }
 
 func (f *fuzzer) key() string { return fmt.Sprintf("k%02d", f.IntN(f.keys)) }
@@ -249,10 +270,17 @@ func (f *fuzzer) get() error {
 }
 
 func (f *fuzzer) getKey(key string, access Access) error {
-	if access.Mode == Update {
-		f.wishes.add(f, key)
+	var v kv.Value
+	get := func() (err error) {
+		v, err = f.txn.Get(f.ctx, []byte(key), access)
+		return err
 	}
-	v, err := f.txn.Get(f.ctx, []byte(key), access)
+	var err error
+	if access.Mode == Update {
+		err = f.wishes.ask(f, key, get)
+	} else {
+		err = get()
+	}
 	f.inherited = f.inherited || f.txn.Follows() && f.txn.Pipelined() && access.Wait == Block // nobody else may
 	if err == nil {
 		f.attempt.did(func(s *solo) bool { return s.data[key] == string(v.Data()) }, "get %s %v: %s", key, access, v.Data())
@@ -310,27 +338,26 @@ func (f *fuzzer) advance(cursor int) (moved bool) {
 	} else if it.Err() != nil {
 		return false
 	} else if !f.found[cursor] {
-		inserts = nil
+		inserts = func() []string { return nil }
 	}
 	after, before := f.attempt.after, f.txn.m.db.Stats().Appended
 	f.attempt.did(func(s *solo) bool {
-		s.skip(cursor, row, after, before, inserts)
+		s.skip(cursor, row, after, before, inserts())
 		return true
-	}, "skip %d up to commit %d, and %v", cursor, before, inserts)
+	}, "skip %d up to commit %d", cursor, before)
 	return moved
 }
 
 func (f *fuzzer) write() (err error) {
 	key, data := f.key(), fmt.Sprint(f.Uint32())
-	f.wishes.add(f, key)
 	if f.IntN(4) == 0 {
-		if err = f.txn.Delete(f.ctx, []byte(key)); err == nil {
+		if err = f.wishes.ask(f, key, func() error { return f.txn.Delete(f.ctx, []byte(key)) }); err == nil {
 			f.attempt.did(func(s *solo) bool {
 				delete(s.data, key)
 				return true
 			}, "delete %s", key)
 		}
-	} else if err = f.txn.Put(f.ctx, []byte(key), value(data)); err == nil {
+	} else if err = f.wishes.ask(f, key, func() error { return f.txn.Put(f.ctx, []byte(key), value(data)) }); err == nil {
 		f.attempt.did(func(s *solo) bool {
 			s.data[key] = data
 			return true
@@ -423,7 +450,7 @@ func fuzzWith(w *world, seed uint64, with fuzzOptions) {
 		attempts, acked = append(attempts, f.attempt), max(acked, commit.Seq)
 		return err
 	}
-	wanted := &wishes{open: map[*fuzzer][]string{}, met: map[*fuzzer][]string{}}
+	wanted := &wishes{open: map[*fuzzer][]*wish{}, met: map[*fuzzer][]*wish{}}
 	for client := range uint64(8) {
 		f := &fuzzer{Rand: rand.New(rand.NewPCG(seed, client)), ctx: w.Context(), keys: []int{6, 20, 60, 99, 40}[seed%5], claims: with.claims, wishes: wanted}
 		wg.Go(func() {
@@ -439,6 +466,9 @@ func fuzzWith(w *world, seed uint64, with fuzzOptions) {
 				err := record(f)
 				for ; Restartable(err); err = record(f) {
 					f.txn.Restart()
+					if errors.Is(err, ErrDeadlock) {
+						wanted.end(f)
+					}
 				}
 				wanted.end(f)
 				if err != nil {

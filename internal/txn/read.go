@@ -28,11 +28,18 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 	if err := t.afford(ctx); err != nil {
 		return nil, t.report(err)
 	}
+	if t.skippedBefore(key, access) {
+		t.noteSkipped(key)
+		return nil, nil
+	}
 	value, err := t.get(ctx, writes, key, access)
-	if err != nil {
-		if access.Wait == SkipLocked && errors.Is(err, ErrLocked) {
-			_, err = t.recordIfAbsent(ctx, key)
+	if access.Wait == SkipLocked && errors.Is(err, ErrLocked) {
+		absent, err := t.recordIfAbsent(ctx, key)
+		if err == nil && !absent {
+			t.noteSkipped(key)
 		}
+		return nil, err
+	} else if err != nil {
 		return nil, err
 	}
 	t.noteShownKey(writes, key, access)

@@ -76,7 +76,7 @@ type scan struct {
 	// These are for SkipLocked.
 	claimed bool      // it has locked a key
 	exposed []kv.Span // gaps that it has read, and could not lock
-	inserts []kv.Span // keys that it has left out of its gaps, since others had locked them
+	inserts []kv.Span // keys that it has left out of its gaps, since others had locked them, while it has claimed none
 }
 
 func (s *scan) Next() bool {

@@ -8,7 +8,26 @@ import (
 
 // A SkipLocked scan leaves a key out of its read set only if another transaction has that key locked as the scan passes it.
 // That includes a key which is being inserted, unless the scan ends with nothing claimed: two transactions must not
-// each find no row, and add one.
+// each find no row, and add one. A replay of the same read leaves the same keys out again: see Skips.
+
+// Skips hears of the keys that SkipLocked leaves out of the read set. A read whose result the client has seen may be run again
+// after a Restart. By then those keys may be free, and to return them would change its result for nothing.
+type Skips interface {
+	// Skipped must not keep key.
+	Skipped(key []byte)
+	// SkippedBefore reports whether the running read is such a replay, and skipped key in its first run.
+	SkippedBefore(key []byte) bool
+}
+
+func (t *Txn) noteSkipped(key []byte) {
+	if t.opts.Skips != nil {
+		t.opts.Skips.Skipped(key)
+	}
+}
+
+func (t *Txn) skippedBefore(key []byte, access Access) bool {
+	return access.Wait == SkipLocked && access.Mode != Plain && t.opts.Skips != nil && t.opts.Skips.SkippedBefore(key)
+}
 
 const (
 	// maxExposedGaps bounds scan.exposed. Validation alone protects any others.
@@ -22,7 +41,7 @@ func (s *scan) claimUnlessLocked(step kv.Span, found bool) (current, shown bool,
 	if !s.trusted.Covers(step) {
 		return false, false, nil
 	}
-	gap, key, last := step, nothing, step.Covers(s.rest)
+	gap, key, last, exists := step, nothing, step.Covers(s.rest), found
 	if found {
 		key = kv.Point(s.key)
 		if s.dir == kv.Ascending {
@@ -30,7 +49,9 @@ func (s *scan) claimUnlessLocked(step kv.Span, found bool) (current, shown bool,
 		} else {
 			gap.Start = key.End
 		}
-		if s.access.OnlyGaps {
+		if s.t.skippedBefore(s.key, s.access) {
+			key, found = nothing, false
+		} else if s.access.OnlyGaps {
 			key = nothing
 		} else if err := s.t.excuseOwnInsert(s.ctx, &s.writes, s.key, s.t.lockToRead(s.ctx, key, s.access)); errors.Is(err, ErrLocked) {
 			key, found = nothing, false
@@ -54,12 +75,25 @@ func (s *scan) claimUnlessLocked(step kv.Span, found bool) (current, shown bool,
 			return false, false, err
 		}
 	}
-	if s.claimed = s.claimed || found; s.claimed {
-		err = s.postponeInserts()
-	} else if last {
-		err = s.recordInserts()
+	if exists && !found {
+		s.t.noteSkipped(s.key)
 	}
-	return true, found, err
+	s.claimed = s.claimed || found
+	return true, found, s.settleInserts(last)
+}
+
+// settleInserts ends a step. The inserts that the scan has passed are skipped for good once it has claimed a key.
+func (s *scan) settleInserts(last bool) error {
+	if s.claimed {
+		for _, key := range s.inserts {
+			s.t.noteSkipped(key.Start)
+		}
+		s.inserts = s.inserts[:0]
+		return s.postponeInserts()
+	} else if last {
+		return s.recordInserts()
+	}
+	return nil
 }
 
 // lockGap appends the parts of a gap that lie between the keys which others are inserting. Each gets a Share lock, which holds off

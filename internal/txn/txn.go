@@ -149,6 +149,8 @@ type Options struct {
 	Stalls base.StallObserver
 	// Failures, if it is not nil, hears of each read of a page or a blob that fails.
 	Failures FailureObserver
+	// Skips, if it is not nil, lets a replay skip what its first run did.
+	Skips Skips
 	// Queues, if it is not nil, hears when the transaction waits for a lock or for admission.
 	Queues base.StallObserver
 	// LockWaits, if it is not nil, has each of those waits added to it as it ends.

@@ -9,6 +9,6 @@ A producer had inserted job 1 and not yet committed when a worker claimed job 2 
   and locks the gaps around them. Any other new row is still a conflict. A scan that ends with nothing claimed validates those keys too, so [two transactions cannot each find no row and add one](skip-locked-allowed-write-skew.md).
   No commit is postponed any more. A scan still goes ahead of an insert that is waiting for its lock, for a second.
 - **Test.** `TestAProducerAndAWorkerWithALongJobBothCommitAtOnce`, `txn/testdata/locking`, and a scenario in `locks.txt`. The oracle of `TestRandomTransactionsThatSkipLockedRowsMissNoOthers` excuses a new row
-  only if another open transaction had asked for its lock by the end of that step, and the scan gave some row.
+  only if another open transaction had its lock by the end of that step, and the scan gave some row.
 - **Cost.** The exception that `SKIP LOCKED` makes to serializability is wider, and is now InnoDB's. Without that, no order exists for a worker that misses a job and then changes what its producer read.
 - **Wrong guesses.** We took it that both could commit only if the worker were ordered before a producer that had committed earlier, which a restore would contradict.

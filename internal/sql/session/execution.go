@@ -24,9 +24,10 @@ type execution struct {
 	step      *parse.Statement  // the latest of a procedure's statements or expressions, or nil
 	fatal     error             // ended the transaction, so no handler may swallow it
 
-	draws   int       // how many of request.draws a replay has used
-	steps   int       // and of request.times
-	overran time.Time // when a replay had used them all
+	draws   int            // how many of request.draws a replay has used
+	steps   int            // and of request.times
+	overran time.Time      // when a replay had used them all
+	skipped map[string]int // how much of request.skipped a replay has used
 	random  *rand.ChaCha8
 	zone    *zone.Zone // made on first use
 

@@ -39,6 +39,8 @@ type request struct {
 	surroundings
 	seed  *[32]byte // for RAND() and UUID(), once either is called
 	draws []draw
+	// skipped says how often SKIP LOCKED has left out each key. A routine may skip one, and later take it.
+	skipped map[string]int
 	// positions has Query.Positions for each of its statements, in a routine too. Most have one at most.
 	positions   []positions
 	onePosition [1]positions
@@ -59,6 +61,9 @@ type draw struct{ counter, value uint64 }
 // bytes estimates the memory that keeping r takes. A syntax tree is several times its text.
 func (r *request) bytes() int64 {
 	n := 512 + 4*len(r.Statement.Text) + 16*len(r.draws) + 8*len(r.times) + 24*len(r.positions)
+	for key := range r.skipped {
+		n += 48 + len(key)
+	}
 	for _, arg := range r.Args {
 		n += 32 + arg.Len()
 	}
@@ -105,6 +110,28 @@ func (s *Session) Draw(counter uint64, next func() (uint64, error)) (uint64, err
 		req.draws = append(req.draws, draw{counter, value})
 	}
 	return value, err
+}
+
+// maxSkipped bounds request.skipped. A replay may find any other key free, and so fail.
+const maxSkipped = 4096
+
+// Skipped implements txn.Skips.
+func (e *execution) Skipped(key []byte) {
+	counts := &e.request.skipped
+	if e.replaying {
+		counts = &e.skipped
+	}
+	if *counts == nil {
+		*counts = map[string]int{}
+	}
+	if len(*counts) < maxSkipped || e.SkippedBefore(key) {
+		(*counts)[string(key)]++
+	}
+}
+
+// SkippedBefore implements txn.Skips.
+func (e *execution) SkippedBefore(key []byte) bool {
+	return e.replaying && e.skipped[string(key)] < e.request.skipped[string(key)]
 }
 
 var errColumnsMoved = sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (the order of a table's columns)")

@@ -157,7 +157,7 @@ func (r *retrier) rewind(to *retryPoint) {
 	r.restore(&to.savedState)
 	r.run.fatal = nil
 	if req := r.run.request; to.scope <= ofStatement {
-		req.draws, req.times, req.positions = nil, nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
+		req.draws, req.times, req.positions, req.skipped = nil, nil, nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
 	}
 	if to.scope != ofRequest || !r.run.Has(rerun.Irreversible|rerun.Streamed) { // or else the client may know of its locks
 		r.locks.UndoGrants(to.grants)

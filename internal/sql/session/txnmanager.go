@@ -120,8 +120,9 @@ func (tx *txnManager) advise(t *dbTxn) {
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	tx.lastOpened = d
 	var policy hotrows.Policy
+	var skips txn.Skips
 	if tx.mode.Open() && !tx.mode.OnSnapshot() {
-		policy = tx.hotRows.on(d)
+		policy, skips = tx.hotRows.on(d), tx.run
 	}
 	restarts := 0
 	if tx.run.Has(rerun.Crossed) && tx.mode.Open() {
@@ -145,6 +146,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		StoreTimeout: tx.vars.StoreTimeout,
 		Stalls:       tx.waits,
 		Failures:     tx.reads,
+		Skips:        skips,
 		Queues:       &tx.waits.idleWaits,
 		LockWaits:    &tx.meter.lockWaits,
 		Label:        tx.process.Label,
