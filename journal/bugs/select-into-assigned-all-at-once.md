@@ -8,5 +8,6 @@
 - **Test.** `sql/wire/testdata/into.txt`, whose outcomes are from MySQL 8.4.
 - **Cost.** The refusals. `SELECT b, a INTO a, b` no longer swaps, as it does not in MySQL.
 - **Wrong guesses.** Running the query again for each variable would have changed the meaning of its `WHERE`.
-- **Still open.** A stored function, a derived table or a `UNION` still reads the old value, since none of them is bound as part of that select list.
+- **A second fix.** A stored function, a view or a merged derived table still read the old value, and `INTO` overrode a later item's `:=`. Now each column knows the first target that it reads or sets, through all the routines that it calls, and an item that uses an earlier item's target gets 1235.
+  A trigger that such a function sets off is not looked into. We had listed `UNION` too, but MySQL 8.4 buffers its rows and reads the old value, in each of nine forms that we tried.
 - **A regression.** An independent tester found that an item which also reads a column got the new value where MySQL's temporary table has the old: with a window, or a sort of a join or by `RAND()`. `GROUP BY` did the same. Those now give 1235, as does a new value that a numeric user variable's type would lose. The first test of a window hid this, since its old and new values were equal.

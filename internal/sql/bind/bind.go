@@ -119,6 +119,7 @@ const (
 // binder binds one statement. Its methods fail with sqlerr.Abort.
 type binder struct {
 	toClient  sqlparser.SelectStatement // the query whose rows the statement returns, if any
+	targets   []sqlparser.ColIdent      // of its INTO
 	assigning *sqlparser.Select         // see assigningBlock
 
 	ctx      *sql.Context
@@ -209,13 +210,16 @@ func (b *binder) statement(top *scope, ast sqlparser.Statement) {
 func (b *binder) selectStatement(top *scope, ast sqlparser.SelectStatement) {
 	if top.into = ast.GetInto(); top.into == nil && b.options.ValueFor == nil {
 		b.toClient = ast
+	} else if top.into != nil {
+		b.targets = top.into.Variables
 	}
 	b.assigning = assigningBlock(ast)
 	b.contexts.expectItems(ast, []sql.Type{b.options.ValueFor})
 	rel := b.query(top, ast)
-	if ast.GetInto() == nil {
+	if top.into == nil {
 		rel = b.shown(rel)
 	}
+	rel.checkTargets()
 	b.out.Root, b.out.Results, b.out.Limit = rel.node, resultsOf(rel.columns), rel.limit
 	if countsFoundRows(ast) {
 		b.out.CountsFoundRows = rel.limit

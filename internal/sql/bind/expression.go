@@ -224,6 +224,15 @@ func variableOf(name *sqlparser.ColName) (v variableName, ok bool) {
 	return v, true
 }
 
+// VariableNamed returns the name of a user variable without its @, or that of a system variable with one.
+func VariableNamed(name *sqlparser.ColName) (string, bool) {
+	v, ok := variableOf(name)
+	if v.system != "" {
+		return "@" + v.name, ok
+	}
+	return v.name, ok
+}
+
 func (b *binder) variable(s *scope, v variableName) expr.Expr {
 	if s.storedWithTable {
 		refuse("A variable is not supported in a default, a generated column or a check")
@@ -240,6 +249,7 @@ func (b *binder) assignVariable(s *scope, ast parse.Assign) expr.Expr {
 		refuse("A variable is not supported in a default, a generated column or a check")
 	}
 	b.out.Unshared, b.changes = true, true
+	b.noteUse(s, "@"+ast.Name)
 	return must(b.build.AssignVariable(ast.Name, b.scalar(s, ast.Expr)))
 }
 

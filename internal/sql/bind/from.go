@@ -98,7 +98,9 @@ func (b *binder) aliasedTable(s *scope, ast *sqlparser.AliasedTableExpr) *source
 // expressions of a simple query in the place of its columns, so a quotient keeps its hidden places.
 // The rows of any other go through a temporary table, which rounds them.
 func (b *binder) asTable(rel relation) relation {
-	if isSimple(rel) {
+	if !isSimple(rel) {
+		rel.buffered()
+	} else if !plan.Volatile(rel.node) {
 		return rel
 	}
 	var computed []plan.Assignment
@@ -136,7 +138,7 @@ func (b *binder) rollUpOrder(order []plan.SortKey) {
 
 // isSimple reports whether a query only selects rows of its tables, and computes from each.
 func isSimple(rel relation) bool {
-	if rel.from == nil || len(rel.from.visible.sources) == 0 || rel.limit != nil || plan.Volatile(rel.node) {
+	if rel.from == nil || len(rel.from.visible.sources) == 0 || rel.limit != nil {
 		return false
 	}
 	q := rel.from.block

@@ -25,6 +25,7 @@ type Function struct {
 	Spec    *sqlparser.ProcedureSpec
 	Effects Effects
 	Assigns []string   // the user variables that it may set, in lower case
+	Reads   []string   // and those that it may read, as VariableNamed gives them
 	Past    *plan.Past // nil unless it is from the past
 	// Runner returns the Run of an expr.Routine. It is told whether a view has the call, and whose privileges that has, if not its user's.
 	// It is nil in a catalog whose plans are never run.
@@ -104,6 +105,9 @@ func (b *binder) storedCall(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
 	b.needIn(s.namespace, plan.Privilege{Type: sql.PrivilegeType_Execute, Database: name.Database, Table: f.Name, OfFunction: true, Past: f.Past})
 	for _, variable := range f.Assigns {
 		b.build.MayAssign(variable)
+	}
+	for _, variable := range slices.Concat(f.Assigns, f.Reads) {
+		b.noteUse(s, "@"+variable)
 	}
 	routine := expr.Routine{
 		Name: "`" + name.Database + "`.`" + f.Name + "`", Varies: b.varies(s, f),

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -11,7 +12,63 @@ import (
 )
 
 // MySQL assigns each item of a SELECT ... INTO before it evaluates the next. Varve assigns a whole
-// row, so an item that names an earlier item's variable is bound to that item instead.
+// row, so an item that names an earlier item's variable is bound to that item instead. One that reaches
+// such a variable in any other way is refused. For that, each column knows the first target that it uses.
+
+// intoTarget is a place among the variables of an INTO, from 1. Zero is none.
+type intoTarget int
+
+func (t intoTarget) or(other intoTarget) intoTarget {
+	return min(cmp.Or(t, other), cmp.Or(other, t))
+}
+
+func isTarget(target sqlparser.ColIdent, name string) bool {
+	return strings.EqualFold(strings.ReplaceAll(target.String(), "`", ""), name)
+}
+
+// noteUse tells the items that are being bound that they read or set a variable.
+func (b *binder) noteUse(s *scope, name string) {
+	target := intoTarget(1 + slices.IndexFunc(b.targets, func(t sqlparser.ColIdent) bool { return isTarget(t, name) }))
+	for at := s; at != nil && target > 0; at = at.outer {
+		if q := at.block; q.clause == inFieldList && !q.inWindow && b.aggregateDepth(q) == 0 {
+			q.itemUses = q.itemUses.or(target)
+		}
+	}
+}
+
+// usedBy returns the first target that the item which has just been bound uses, by itself or through a column.
+func (b *binder) usedBy(s *scope, item expr.Expr) intoTarget {
+	if len(b.targets) < 2 {
+		return 0
+	}
+	first, reads := s.block.itemUses, plan.Reads(item)
+	for at := s; at != nil; at = at.outer {
+		for _, from := range at.visible.sources {
+			for _, c := range from.columns {
+				if reads.Has(c.ID) {
+					first = first.or(c.uses)
+				}
+			}
+		}
+	}
+	return first
+}
+
+// buffered is for a query whose rows MySQL puts in a temporary table, before it assigns any variable.
+func (r relation) buffered() {
+	for _, c := range r.columns {
+		c.uses = 0
+	}
+}
+
+// checkTargets takes the statement's own rows.
+func (r relation) checkTargets() {
+	for i, c := range r.columns {
+		if c.uses > 0 && int(c.uses) <= i {
+			refuse("An item of SELECT ... INTO cannot set an earlier item's variable, nor read it through a function, a view or a derived table; use two statements")
+		}
+	}
+}
 
 // afterInto returns what a variable holds at a place in a statement. The name of a user variable has its @.
 func (b *binder) afterInto(s *scope, name string, variable expr.Expr) expr.Expr {
@@ -20,11 +77,12 @@ func (b *binder) afterInto(s *scope, name string, variable expr.Expr) expr.Expr 
 		at = at.outer
 	}
 	if at == nil || at.block.clause != inFieldList || at.block.inWindow || b.aggregateDepth(at.block) > 0 {
+		b.noteUse(s, name)
 		return variable
 	}
 	q, targets := at.block, at.into.Variables
 	for i, it := range slices.Backward(q.items[:min(len(q.items), len(targets))]) {
-		if !strings.EqualFold(strings.ReplaceAll(targets[i].String(), "`", ""), name) {
+		if !isTarget(targets[i], name) {
 			continue
 		} else if it.value == variable {
 			break

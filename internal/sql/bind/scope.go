@@ -16,8 +16,9 @@ import (
 type column struct {
 	*expr.Column
 	name   string
-	source *source // nil if no table's name can qualify it
-	hidden bool    // * leaves it out
+	source *source    // nil if no table's name can qualify it
+	hidden bool       // * leaves it out
+	uses   intoTarget // see into.go
 
 	// These are set if it is simply a column of a stored or virtual table.
 	table   plan.Table

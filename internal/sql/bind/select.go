@@ -41,7 +41,8 @@ type block struct {
 	scope    *scope // that has all its tables. It is nil until then, and if the block is not a SELECT.
 	ast      *sqlparser.Select
 
-	items []*item
+	items    []*item
+	itemUses intoTarget // so far, of the item that is being bound
 	grouping
 	windows  []*plan.Window
 	inWindow bool // the arguments of a window function are being bound
@@ -276,6 +277,7 @@ func (b *binder) selectItem(s *scope, ast *sqlparser.AliasedExpr) *item {
 	if s.block.nesting == 1 && !b.changes && s.into == nil {
 		b.contexts.show(ast.Expr, expr.ToClient)
 	}
+	s.block.itemUses = 0
 	it := &item{column: &column{}, value: b.scalar(s, ast.Expr), ast: ast, aliased: !ast.As.IsEmpty()}
 	if c := b.columnNamed(s, ast.Expr, it.value); c != nil {
 		*it.column = *c
@@ -285,6 +287,7 @@ func (b *binder) selectItem(s *scope, ast *sqlparser.AliasedExpr) *item {
 	}
 	var defined []plan.Assignment // the block makes its own list, once grouping has had its say
 	it.Column = b.asColumn(&defined, it.name, it.value)
+	it.uses = b.usedBy(s, it.value)
 	it.windowed = plan.Reads(it.value).Meets(s.block.windowColumns())
 	return it
 }

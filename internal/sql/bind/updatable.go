@@ -17,7 +17,7 @@ var (
 
 // underlying returns the table of which each row of a view is one row, or nil if there is no such table.
 func underlying(rel relation) *source {
-	if !isSimple(rel) || len(rel.from.visible.sources) != 1 {
+	if !isSimple(rel) || plan.Volatile(rel.node) || len(rel.from.visible.sources) != 1 {
 		return nil
 	}
 	only := rel.from.visible.sources[0]

@@ -180,7 +180,9 @@ func (f *effectFinder) visit(node any) {
 	case sqlparser.FuncExpr:
 		f.visitCall(&node)
 	case sqlparser.ColName:
-		f.addIf(strings.HasPrefix(node.Qualifier.Name.String()+node.Name.String(), "@"), bind.ReadsSession)
+		if name, isVariable := bind.VariableNamed(&node); isVariable {
+			f.Effects, f.Reads = f.Effects|bind.ReadsSession, append(f.Reads, name)
+		}
 	default:
 		f.visitAssignment(node)
 	}
