@@ -8,3 +8,5 @@ That still suspended a bystander of four deaths. Now it does so only if they had
 
 The cost: a statement that runs quietly and then fills the memory, on two nodes just after the same other one has begun, gets that one suspended and ends a third node.
 Test: `TestAShortageIsNotBlamedOnABystander`.
+
+**Still open.** A bystander of four deaths that two accounts caused is suspended for 30 s. Its record is the same as that of a cause which hides behind two bystanders in turn. A reproduction is in `test/knownbugs`.

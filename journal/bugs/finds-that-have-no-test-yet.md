@@ -7,5 +7,4 @@ Independent testers and a review found these. All are open.
 - A corrupt record of addresses stops every start until `varve adopt`, and `varve check` does not see it.
 - After a deleted last segment, a client that retries with pauses gets 50001, and never 50007.
 - A corrupt mark of a `file://` backup stops `backup --all`. `varve upgrade` stops at a corrupt tenant.
-- Four kills by hand, or two that leave one node, still suspend a harmless query.
 - A bad value in a join's key can fail a write that does not select its row.

@@ -11,3 +11,6 @@ A tester found that such a suspension ended as soon as a node restarted. The las
 
 The cost: a killer ends up to four processes, if they restart meanwhile. And four kills by hand, or two that leave one node, each at just such a moment of the same statement, still suspend it for 30 s.
 Tests: `TestKillsCountOnlyAgainstAStatementThatWasSwellingItsNode` and `TestTwoDoubtfulKillsSuspendAStatementOnlyOnTheLastNode`.
+
+**Still open.** A review found that the reproductions had been removed though the bug was only narrowed, so they are back in `test/knownbugs`. We see no fix that keeps both halves of promise 33.
+A process gets the same signal at the same size in both cases, so any number of kills that spares the harmless query lets a fatal one end that many nodes. The wrong suspension is the smaller harm: it is a clear error, and lasts 30 s.
