@@ -24,6 +24,8 @@ import (
 const (
 	// goodbyeLimit is how long a node that is stopping waits for its last words to arrive.
 	goodbyeLimit = 2 * time.Second
+	// fullLinkLimit replaces it for as long as the stop has time left. A silent connection closes long before.
+	fullLinkLimit = 30 * time.Second
 )
 
 // Session runs the statements that arrive on one link.
@@ -50,6 +52,7 @@ type Inbound struct {
 	server      *Server
 	conn        *rpc.Stream
 	session     Session
+	spare       func() bool // keeps conn from being closed at closeLimit
 	requests    atomic.Uint64
 	interrupted atomic.Uint64 // the last request that was interrupted, which may not have arrived
 	file        *file         // the last that the running statement asked for
@@ -79,7 +82,11 @@ func (in *Inbound) refuse(why error) {
 // sayGoodbye promises that no request has been run since the last reply, or will be.
 func (in *Inbound) sayGoodbye() {
 	in.conn.Send(append(in.conn.Frame(), goodbyeTag))
-	in.conn.Finish(goodbyeLimit)
+	limit := goodbyeLimit
+	if by := in.server.stopBy.Load(); by != nil && in.spare() { // the last reply too may be queued behind other links' data
+		limit = max(limit, min(fullLinkLimit, time.Until(*by)))
+	}
+	in.conn.Finish(limit)
 }
 
 // Close hangs up. It may be called from any goroutine.

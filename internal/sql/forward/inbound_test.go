@@ -260,3 +260,21 @@ func TestDrainWaitsForNoGoodbye(t *testing.T) {
 		t.Error("it waited for a request that it had refused")
 	}
 }
+
+func TestALinkThatWasAbandonedBeforeItArrivedRunsNothing(t *testing.T) {
+	near, far := rpctest.Listen(t), rpctest.Listen(t)
+	defer Serve(far, Limits{Sessions: 10, RequestBytes: 1 << 20}, func(*Inbound) Session { return fragileSession{closed: make(chan struct{}, 1)} }).Close()
+	conn, err := near.Open(t.Context(), far.Self(), service)
+	if err != nil {
+		t.Fatal(err)
+	}
+	link := &Link{peers: near, conn: conn, id: "late"}
+	defer link.Close()
+	if err := link.NextCancel(true)(true); err != nil {
+		t.Fatal(err)
+	}
+	conn.SendJSON(Identity{Link: link.id})
+	if _, err := link.Run(t.Context(), &Request{Statement: parse.Use("d")}, Client{}); err == nil {
+		t.Error("its statement ran")
+	}
+}

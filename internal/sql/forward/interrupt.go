@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/varvedb/varve/internal/base/clock"
@@ -59,9 +60,20 @@ func (l *Link) interruptOnce(request uint64) {
 	interrupt.Call(ctx, l.peers, l.Peer(), interruption{l.connection, request})
 }
 
-// NextInterrupt returns a function, for any goroutine, that interrupts the statement of the next Run and no other.
-// It returns once the other node has done so, or has failed to answer.
-func (l *Link) NextInterrupt() func() {
+// NextCancel returns a process.Remote for the statement of the next Run. An interruption hits no other statement. It does not stop a
+// COMMIT, and the end of the link may be queued behind that, so the session of a statement that may commit is killed by a call.
+func (l *Link) NextCancel(mayCommit bool) func(kill bool) error {
 	next := l.requests + 1
-	return func() { l.interruptOnce(next) }
+	return func(kill bool) error {
+		if !kill || !mayCommit {
+			l.interruptOnce(next)
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), interruptLimit)
+		defer cancel()
+		if _, err := abandon.Call(ctx, l.peers, l.Peer(), l.id); err != nil {
+			return fmt.Errorf("node %s does not answer: %w", l.Peer().Address(), err)
+		}
+		return nil
+	}
 }

@@ -17,7 +17,9 @@ import (
 const (
 	// closeLimit is how long running statements get to finish at shutdown.
 	closeLimit = 5 * time.Second
-	drainPoll  = 10 * time.Millisecond
+	// overtakenLife is far longer than a link's first frame can be queued.
+	overtakenLife = 10 * time.Minute
+	drainPoll     = 10 * time.Millisecond
 )
 
 // Server serves the links that other nodes open to this one.
@@ -27,13 +29,14 @@ type Server struct {
 	limits  Limits
 	budget  *quota.Packets
 	inbound sync.Map // by Identity.Connection
-	links   sync.Map // the same, by Identity.Link
+	links   sync.Map // the same, or overtaken, by Identity.Link
 	places  *quota.Places
 
 	statements decoded[*parse.Statement]
 
-	draining  atomic.Bool  // requests are refused, except for KILL
-	answering atomic.Int64 // requests that are running, or whose replies are being sent
+	draining  atomic.Bool               // requests are refused, except for KILL
+	stopBy    atomic.Pointer[time.Time] // the deadline of Drain, until which goodbyes may wait to be heard
+	answering atomic.Int64              // requests that are running, or whose replies are being sent
 
 	closing, overdue context.Context
 	close, giveUp    context.CancelFunc
@@ -65,6 +68,9 @@ func Serve(peers *rpc.Network, limits Limits, start func(*Inbound) Session) *Ser
 // Drain runs no more requests, and returns when those that are running have been answered, or ctx ends.
 // It leaves idle links open, and the locks that they hold. It still runs a KILL, which may end what the node waits for.
 func (s *Server) Drain(ctx context.Context) {
+	if by, ok := ctx.Deadline(); ok {
+		s.stopBy.Store(&by)
+	}
 	s.draining.Store(true)
 	s.peers.BeginRefusing()
 	for s.answering.Load() > 0 && clock.Sleep(ctx, drainPoll) == nil {
@@ -94,18 +100,18 @@ func (s *Server) admit() bool {
 
 func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
 	defer s.serving.Done()
-	defer context.AfterFunc(s.overdue, conn.Close)()
+	in := &Inbound{server: s, conn: conn, reservation: s.budget.NewReservation(), spare: context.AfterFunc(s.overdue, conn.Close)}
+	defer in.spare()
 	defer context.AfterFunc(s.closing, conn.StopReading)()
 	contain.Run(func() error { // as for a client of this node's own, a panic outside a statement costs only its connection
-		s.serveLink(ctx, conn)
+		s.serveLink(ctx, in)
 		return nil
 	})
 }
 
-func (s *Server) serveLink(ctx context.Context, conn *rpc.Stream) {
-	in := &Inbound{server: s, conn: conn, reservation: s.budget.NewReservation()}
+func (s *Server) serveLink(ctx context.Context, in *Inbound) {
 	in.stream = in.sendRows
-	if conn.ReceiveJSON(&in.Identity) != nil {
+	if in.conn.ReceiveJSON(&in.Identity) != nil {
 		in.sayGoodbye()
 		return
 	}
@@ -119,8 +125,10 @@ func (s *Server) serveLink(ctx context.Context, conn *rpc.Stream) {
 	defer context.AfterFunc(ctx, in.session.Kill)()
 	s.inbound.Store(in.Connection, in)
 	defer s.inbound.CompareAndDelete(in.Connection, in)
-	s.links.Store(in.Link, in)
 	defer s.links.Delete(in.Link)
+	if earlier, _ := s.links.Swap(in.Link, in); earlier == (overtaken{}) {
+		return
+	}
 	for contain.Run(func() error { return in.serveOne(ctx) }) == nil { // a panic is judged before the session is closed
 	}
 }
@@ -132,10 +140,16 @@ func (s *Server) interrupt(_ context.Context, from rpc.ID, which interruption) (
 	return none, nil
 }
 
+// overtaken stands for a link that was abandoned when it was not here, and may yet arrive.
+type overtaken struct{}
+
 func (s *Server) abandon(_ context.Context, _ rpc.ID, link linkID) (found bool, _ error) {
-	in, found := s.links.Load(link)
+	entry, known := s.links.LoadOrStore(link, overtaken{})
+	in, found := entry.(*Inbound)
 	if found {
-		in.(*Inbound).session.Kill()
+		in.session.Kill()
+	} else if !known {
+		time.AfterFunc(overtakenLife, func() { s.links.CompareAndDelete(link, overtaken{}) })
 	}
 	return found, nil
 }

@@ -47,15 +47,16 @@ type Process struct {
 	end     context.CancelFunc
 	removed bool // guarded by List.mu
 
-	mu              sync.Mutex
-	running         context.Context // shared by statements until one is interrupted
-	cancel          context.CancelCauseFunc
-	statement       *parse.Statement // nil when idle
-	database        string
-	since           time.Time
-	lastSent        time.Time // when it last sent rows ahead of a reply
-	timeouts        Timeouts
-	remoteInterrupt func()
+	mu        sync.Mutex
+	running   context.Context // shared by statements until one is interrupted
+	cancel    context.CancelCauseFunc
+	statement *parse.Statement // nil when idle
+	database  string
+	since     time.Time
+	lastSent  time.Time // when it last sent rows ahead of a reply
+	timeouts  Timeouts
+	remote    Remote // nil unless the running statement has been forwarded
+	killed    bool   // by KILL, which has dealt with remote
 
 	// These are of its latest statement that used a database.
 	latestIn    base.DatabaseID
@@ -160,29 +161,34 @@ func (p *Process) Interrupt(cause error) {
 	p.cancel(cause)
 }
 
-// SetRemoteInterrupt takes a function that interrupts the running statement on the node that
-// it has been forwarded to, and returns once that node knows. It takes nil after the reply.
-func (p *Process) SetRemoteInterrupt(interrupt func()) {
+// Remote interrupts a statement on the node that it has been forwarded to, or kills its session there. It returns once
+// that node knows, or has failed to answer. Its error says that the statement may still commit.
+type Remote func(kill bool) error
+
+// SetRemote comes before a statement is forwarded, and takes nil after the reply. It returns false if the statement must not be sent.
+func (p *Process) SetRemote(remote Remote) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.remoteInterrupt = interrupt
+	p.remote = remote
+	return !p.killed
 }
 
 // Cancel is Interrupt, or Kill, for the KILL statement. Its caller may go on to free a lock that the
 // running statement waits for, so Cancel also waits until the node that runs that statement knows.
-func (p *Process) Cancel(connection bool) {
+func (p *Process) Cancel(connection bool) error {
 	p.mu.Lock()
-	remote := p.remoteInterrupt
-	if !connection {
+	remote := p.remote
+	if p.killed = p.killed || connection; !connection {
 		p.cancel(nil)
 	}
 	p.mu.Unlock()
 	if connection {
 		p.Kill()
 	}
-	if remote != nil {
-		remote()
+	if remote == nil {
+		return nil
 	}
+	return remote(connection)
 }
 
 // Kill fails the running statement and all later ones, and hangs up.

@@ -67,7 +67,9 @@ func (a *administrator) kill(ctx *sql.Context, id uint32, connection bool) error
 		return sqlerr.NotOwner.New("You are not owner of thread %d", id)
 	default:
 		a.access.NeedsNone()
-		victim.Cancel(connection)
+		if err := victim.Cancel(connection); err != nil {
+			return sqlerr.NoSuchConnection.New("Thread %d is disconnected, but its last statement may still commit: %v", id, err)
+		}
 	}
 	return nil
 }

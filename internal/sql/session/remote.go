@@ -35,9 +35,10 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	if err := r.pingBeforeAge(ctx); err != nil {
 		return nil, r.loseLink(err, rerun.Facts{})
 	}
-	s.process.SetRemoteInterrupt(remote.link.NextInterrupt())
-	defer s.process.SetRemoteInterrupt(nil)
-	if ctx.Err() != nil && req.Statement.Kind != parse.Control { // KILL found nothing to tell the other node of
+	defer s.process.SetRemote(nil)
+	if !s.process.SetRemote(remote.link.NextCancel(mayCommit)) {
+		return nil, context.Canceled
+	} else if ctx.Err() != nil && req.Statement.Kind != parse.Control { // KILL found nothing to tell the other node of
 		return nil, ctx.Err()
 	}
 	lends := s.locks.KeepsOthers()
