@@ -27,24 +27,34 @@ func (s *Set) serve(ctx context.Context, conn *rpc.Conn) {
 	}
 }
 
-// listen connects a standby to each owner in turn, until ctx ends.
+// listen connects a standby to each owner in turn, until ctx ends. Its readers may outlast it, and are then held in the same way.
 func (s *Set) listen(ctx context.Context, id base.DatabaseID, following *db.Standby) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, redialAfter) {
-		if owner, remote := s.owner(id); remote {
-			err := s.listenTo(ctx, owner, id, following)
-			s.cfg.Env.Logger.Debug("a standby has lost its stream", "db", id, "from", owner, "err", err)
-		}
+		s.withOwner(ctx, id, following.Listen)
+	}
+	replica := following.Replica()
+	select {
+	case <-replica.Done():
+	case <-s.running.Done():
+	}
+	for ; s.running.Err() == nil && replica.HasReaders(); clock.Sleep(s.running, redialAfter) {
+		s.withOwner(s.running, id, replica.HoldOver)
 	}
 }
 
-func (s *Set) listenTo(ctx context.Context, owner rpc.ID, id base.DatabaseID, following *db.Standby) error {
+// withOwner does nothing unless another node has the database.
+func (s *Set) withOwner(ctx context.Context, id base.DatabaseID, use func(context.Context, db.Link) error) {
+	owner, remote := s.owner(id)
+	if !remote {
+		return
+	}
 	conn, err := s.cfg.Peers.Dial(ctx, owner, streamService)
-	if err != nil {
-		return err
+	if err == nil {
+		defer conn.Close()
+		err = conn.SendJSON(id)
 	}
-	defer conn.Close()
-	if err := conn.SendJSON(id); err != nil {
-		return err
+	if err == nil {
+		err = use(ctx, conn)
 	}
-	return following.Listen(ctx, conn)
+	s.cfg.Env.Logger.Debug("a standby's stream has ended", "db", id, "from", owner, "err", err)
 }

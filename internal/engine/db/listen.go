@@ -3,10 +3,12 @@ package db
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/wal"
 )
 
@@ -58,6 +60,33 @@ func (r *Replica) askOver(ctx context.Context, link Link) error {
 		}
 	}
 	return err
+}
+
+// HasReaders reports whether any snapshot is open. It is for after Done.
+func (r *Replica) HasReaders() bool { return len(r.needs().Reading) > 0 }
+
+// HoldOver is Listen for the snapshots that have outlasted their standby. It has an owner keep
+// what they need from the collector, until the last is closed, the link fails or ctx ends.
+func (r *Replica) HoldOver(ctx context.Context, link Link) error {
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, link.Close)
+	group.Go(func() error {
+		for {
+			if err := link.ReceiveJSON(&struct{}{}); err != nil {
+				return err
+			}
+		}
+	})
+	group.Go(func() (err error) {
+		defer link.Close()
+		for err == nil && r.HasReaders() {
+			if err = link.SendJSON(question{Needs: &needs{Reading: r.needs().Reading, From: math.MaxUint64}}); err == nil {
+				err = clock.Sleep(ctx, followEvery)
+			}
+		}
+		return err
+	})
+	return group.Wait()
 }
 
 // take applies an update, and then lets the reads that it answers go ahead.

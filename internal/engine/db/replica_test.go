@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -33,6 +34,18 @@ func (w *world) connect(d *db.DB, s *db.Standby, delay func()) (cut func()) {
 	w.Cleanup(cut)
 	w.awaitReady(s.Replica())
 	return cut
+}
+
+// holdOver is connect for a replica whose standby has ended.
+func (w *world) holdOver(d *db.DB, r *db.Replica) {
+	there, here := simlink.New()
+	var ends sync.WaitGroup
+	ends.Go(func() { d.ServeStandby(context.Background(), there, nil) })
+	ends.Go(func() { r.HoldOver(context.Background(), here) })
+	w.Cleanup(func() {
+		here.Close()
+		ends.Wait()
+	})
 }
 
 func (w *world) awaitReady(r *db.Replica) {
@@ -210,7 +223,7 @@ func (w *world) collect(d *db.DB) {
 }
 
 func TestCollectorSparesAReplicasReaderOrThatFailsCleanly(t *testing.T) {
-	for _, how := range []string{"held", "held by the next owner", "promoted", "cut off", "finished"} {
+	for _, how := range []string{"held", "held by the next owner", "promoted", "closed", "promoted and replaced", "closed and finished", "cut off", "finished"} {
 		t.Run(how, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				d := w.open("a", db.Options{})
@@ -231,6 +244,21 @@ func TestCollectorSparesAReplicasReaderOrThatFailsCleanly(t *testing.T) {
 					w.must(err)
 					d = promoted
 					defer d.Abort()
+				case "closed", "closed and finished":
+					cut()
+					standby.Close()
+					w.holdOver(d, standby.Replica())
+					if how != "closed" {
+						time.Sleep(time.Minute)
+						s.Close()
+					}
+				case "promoted and replaced":
+					cut()
+					promoted, err := standby.Promote(w.Context(), db.HandoverState{}, nil)
+					w.must(err)
+					w.must(promoted.Close(w.Context()))
+					d = w.open("b", db.Options{})
+					w.holdOver(d, standby.Replica())
 				case "cut off":
 					cut()
 				case "finished":
@@ -241,7 +269,7 @@ func TestCollectorSparesAReplicasReaderOrThatFailsCleanly(t *testing.T) {
 				time.Sleep(time.Minute)
 				w.collect(d)
 				time.Sleep(time.Minute)
-				if how == "finished" {
+				if strings.HasSuffix(how, "finished") {
 					if slices.Contains(w.stored("pack"), packs[0]) {
 						t.Error("the old pages are still held")
 					}
