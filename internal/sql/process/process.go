@@ -178,7 +178,8 @@ func (p *Process) SetRemote(remote Remote) bool {
 func (p *Process) Cancel(connection bool) error {
 	p.mu.Lock()
 	remote := p.remote
-	if p.killed = p.killed || connection; !connection {
+	p.killed = p.killed || connection
+	if !connection {
 		p.cancel(nil)
 	}
 	p.mu.Unlock()
