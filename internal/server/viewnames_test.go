@@ -118,3 +118,11 @@ func TestAnEarlierViewKeepsItsMeaningWhateverTheModeOfTheAlteration(t *testing.T
 	root.run("alter table sold add id int; set sql_mode = ''")
 	root.expect("select found from v", "1")
 }
+
+// Release 0.3.0 finds a bare name ambiguous there, once USING has been written out.
+func TestAViewIsOrderedByAPositionWhereANameWouldBeAmbiguous(t *testing.T) {
+	p, _ := startTenants(t)
+	root := logIn(t, p, "root", "shop")
+	root.run("create table l (id int); create table r (id int, n int); create view v as select n, id x from l join r using (id) order by id")
+	root.expect("select view_definition like '%order by 2' from information_schema.views where table_name = 'v'", "1")
+}

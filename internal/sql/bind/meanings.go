@@ -19,7 +19,7 @@ import (
 type Meanings struct {
 	Stars   map[*sqlparser.StarExpr][]plan.Result
 	Columns map[*sqlparser.ColName]plan.Result            // what a name without a table stands for
-	Keys    map[*sqlparser.ColName]int                    // the position, from 1, of the item that a key of GROUP BY names
+	Keys    map[*sqlparser.ColName]int                    // the position, from 1, of the item that a key of GROUP BY or ORDER BY names
 	Joins   map[*sqlparser.JoinTableExpr][][2]plan.Result // what USING or NATURAL compares
 	Items   map[*sqlparser.AliasedExpr]string             // the name that a selected expression takes from its text
 	Aliases map[*sqlparser.ColName]*sqlparser.AliasedExpr // the expression that a name stands for, where a new column would come first
@@ -88,6 +88,13 @@ func (m *Meanings) noteName(q *block, s *scope, name *sqlparser.ColName, e expr.
 func (m *Meanings) noteAlias(q *block, name *sqlparser.ColName, it *item) {
 	if m != nil && it != nil && it.ast != nil && !expr.Volatile(it.value) && !expr.IsGiven(it.value) && len(q.ast.GroupBy) == 0 && !q.ast.QueryOpts.Distinct {
 		m.Aliases[name] = it.ast
+	}
+}
+
+// noteOrderKey is for a name in ORDER BY that has found an item by its column, past its alias. Other tables may have that column too.
+func (m *Meanings) noteOrderKey(q *block, name *sqlparser.ColName, it *item) {
+	if m != nil && !it.answersTo(name, true) {
+		m.Keys[name] = slices.Index(q.items, it) + 1
 	}
 }
 

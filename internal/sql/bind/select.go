@@ -445,6 +445,7 @@ func (b *binder) orderKey(s *scope, ast sqlparser.Expr) expr.Expr {
 	}
 	if name, ok := unwrap(ast).(*sqlparser.ColName); ok && name.Qualifier.IsEmpty() && b.localVariable(s, name) == nil {
 		if it := q.itemNamed(name); it != nil {
+			s.meanings.noteOrderKey(q, name, it)
 			return expr.Stored(it.Column)
 		}
 	}
