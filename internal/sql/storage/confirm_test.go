@@ -35,6 +35,17 @@ func TestAStoredValueThatThisReleaseComputesDifferentlyIsFoundAndRewritten(t *te
 	}
 }
 
+func TestACheckNamesATimeFromTextThatAnUpgradeWillCorrect(t *testing.T) {
+	for text, named := range map[string]int{"2024-02-29 12:00:00": 1, "2024-02-29 12:00:00+03:00": 0} { // the second depends on its writer's zone
+		f := newFixture(t)
+		f.exec("create table t (id int primary key, at varchar(30), g datetime as ('2000-01-01') stored)", "insert into t (id, at) values (1, '"+text+"')")
+		f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[2].Generated = version.DecodedLiterals, "(`at`)" })
+		if report := f.verify(); len(report.Violations) != named || report.Problems != nil {
+			t.Errorf("with %s, a check says %v and %v", text, report.Violations, report.Problems)
+		}
+	}
+}
+
 func TestNoRewriteCorrectsAStoredValueUnseenByTheFeed(t *testing.T) {
 	withFeed := func(kind string) *fixture {
 		f := computedByPreviousRelease(t, kind, 3)

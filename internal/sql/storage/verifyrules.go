@@ -15,7 +15,8 @@ import (
 
 // This file has a Verifier compare rows with what their table declares: stored generated columns, checks and foreign keys.
 
-// rowRules are those of a table's rules that give the same answer in every session.
+// rowRules are those of a table's rules that give the same answer in every session. In an unconfirmed table
+// they include the columns that do so for some rows, since an upgrade corrects those rows.
 type rowRules struct {
 	*rules
 	stored, checks []int // ordinals of columns, and positions of checks
@@ -29,7 +30,7 @@ func (l *layout) verifiableRules(ctx *sql.Context) *rowRules {
 	}
 	r := &rowRules{rules: bound}
 	for _, i := range l.generatedColumns {
-		if !l.schema[i].Virtual && !bound.local[i] {
+		if !l.schema[i].Virtual && (!bound.local[i] || l.isUnconfirmed() && !bound.ofWriter[i]) {
 			r.stored = append(r.stored, i)
 		}
 	}
@@ -57,12 +58,13 @@ func (p *VerifierPart) checkRules(l *layout, key []byte, value kv.Value) {
 	env := (&expr.Env{Ctx: p.ctx}).Quiet()
 	for _, i := range rules.stored {
 		again := r.Copy()
-		_, err := l.generateIn(env, again, []int{i}, 0)
+		env.ReadLocally = false
+		_, err := l.generateIn(env, again, rules.steps[i], 0)
 		if err == nil {
 			again, err = l.format.Conform(p.ctx, again)
 		}
 		switch {
-		case err != nil || !differ(p.ctx, r[i], again[i]):
+		case err != nil || env.ReadLocally || !differ(p.ctx, r[i], again[i]):
 		case l.isUnconfirmed():
 			noteUnconfirmed(p.Violations, l, "column "+l.schema[i].Name)
 		case len(p.Problems) < maxProblems:
