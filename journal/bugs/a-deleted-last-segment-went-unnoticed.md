@@ -22,11 +22,12 @@ A review pointed out that the argument below shows only a cost, where a single o
 - **Cost**, worked out. One PUT for each commit that no other follows within half a second: $13 a month at one such commit a second, and about twice that at most, for each log. It counts against the pace. No commit waits for it, and a busy or idle log sends none.
 - **Tests.** `internal/engine/db/closing_test.go`.
 
-An independent tester then found three faults in this, whose tests are in the same file.
+An independent tester then found these faults in this, whose tests are in the same file.
 
 | it showed as | fix |
 |---|---|
 | Giving up one segment also dropped a deleted one, in silence. | Whoever passes over a closing segment must find its base, or a waiver there. |
+| It still did, if that one's closing segment was gone too. The waiver's error hid the other's, and only the first slot of a trail was looked at. | A loss that has not been given up is reported first, and a closing segment is passed only after its trail has been read. A deleted closing segment beside a waiver must now be given up too. |
 | A corrupt closing segment between two commits shut an own log. | A lost slot is skipped if its neighbours' records join. |
 | A recovery from a replicated bucket ignored a closing segment whose base had not arrived. | It reports the commits that any segment builds on. |
 

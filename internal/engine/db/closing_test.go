@@ -169,6 +169,41 @@ func TestGivingUpOneSegmentHidesNoDeletionOfAnother(t *testing.T) {
 	}
 }
 
+// The operator gives up the last commit, and then whatever an error names. Only the last closing segment shows that there was a commit b.
+func TestGivingUpOneSegmentHidesNoDeletionOfAnotherWithItsClosingSegment(t *testing.T) {
+	withClosedCommits(t, func(w *world, d *db.DB, segments [][]string) {
+		w.must(w.objects.Delete(w.Context(), segments[1]))
+		w.giveUp(w.withRecords(segments[2])...)
+		w.giveUpAsNamed(d, segments[1])
+		w.wantKeys(dbtest.OpenIn(w, w.env("c"), d.ID(), db.Options{}), "a")
+	})
+}
+
+// What shows that there was a commit a is not the last segment, which has been given up too.
+func TestAnEarlierClosingSegmentShowsADeletionAsWell(t *testing.T) {
+	withClosedCommits(t, func(w *world, d *db.DB, segments [][]string) {
+		w.must(w.objects.Delete(w.Context(), segments[0]))
+		w.giveUp(slices.Concat(w.withRecords(segments[1]), segments[2])...)
+		w.giveUpAsNamed(d, segments[0])
+	})
+}
+
+func (w *world) giveUp(names ...string) {
+	for _, name := range names {
+		w.must(w.objects.Put(w.Context(), name, waiver))
+	}
+}
+
+// giveUpAsNamed gives up the closing segment of a commit that has been deleted, once that is named, and then the rest, once they are.
+func (w *world) giveUpAsNamed(d *db.DB, deleted []string) {
+	closing := slices.Max(deleted)
+	rest := slices.DeleteFunc(slices.Clone(deleted), func(name string) bool { return name == closing })
+	for _, names := range [][]string{{closing}, rest} {
+		w.wantNamed(w.env("b"), d.ID(), names)
+		w.giveUp(names...)
+	}
+}
+
 func TestACorruptClosingSegmentBetweenCommitsCostsNothing(t *testing.T) {
 	withClosedCommits(t, func(w *world, d *db.DB, segments [][]string) {
 		w.must(w.objects.Put(w.Context(), slices.Max(segments[1]), []byte("ruined")))

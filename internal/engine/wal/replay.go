@@ -61,10 +61,13 @@ func (l Log) readChain(ctx context.Context, e Epoch, have base.Seq) ([]*Segment,
 		if err != nil {
 			return nil, err
 		}
-		var lost error // of the slots since the last in the chain
+		// Of the slots since the last in the chain. One that has been given up must not hide one that has not.
+		var lost error
 		for i, s := range segments {
 			if s == nil {
-				lost = cmp.Or(lost, losses[i])
+				if lost == nil || errors.Is(lost, errWaived) && !errors.Is(losses[i], errWaived) {
+					lost = losses[i]
+				}
 			} else if lost != nil && s.Last() != chain[len(chain)-1].Durable {
 				return nil, lost
 			} else {

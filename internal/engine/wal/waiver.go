@@ -39,12 +39,7 @@ func (l Log) Recover(ctx context.Context, e Epoch, after base.Commit) (_ []Group
 	if !errors.Is(err, errWaived) {
 		return tail, 0, err
 	}
-	for closed := base.Slot(0); e.Last > e.Floor; e.Last-- {
-		if e.Last == closed { // it has held a segment, so it must not be sealed as an empty slot
-			if _, err := l.readSegment(ctx, e.Number, closed); err != nil && !errors.Is(err, errWaived) {
-				return nil, 0, err
-			}
-		}
+	for ; e.Last > e.Floor; e.Last-- {
 		err := l.Store.Create(ctx, l.slotName(e.Number, e.Last), seal, l.occupantCheck(e.Number, e.Last))
 		taken, isTaken := errors.AsType[*objstore.TakenError](err)
 		if !isTaken {
@@ -53,10 +48,10 @@ func (l Log) Recover(ctx context.Context, e Epoch, after base.Commit) (_ []Group
 			}
 		} else if isWaiver(taken.Data) {
 			waivers++
-		} else if slot := closedSlot(taken.Data); slot != 0 {
-			closed = slot
-		} else {
+		} else if closedSlot(taken.Data) == 0 {
 			break
+		} else if tail, err := l.Tail(ctx, []Epoch{e}, after); !errors.Is(err, errWaived) { // a slot of its trail must not be sealed as an empty one
+			return tail, max(waivers, 1), err
 		}
 	}
 	tail, err = l.Tail(ctx, []Epoch{e}, after)
