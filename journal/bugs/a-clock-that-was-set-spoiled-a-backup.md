@@ -7,6 +7,14 @@ At an hour, it claimed to hold the next hour, so a dropped database got no last 
 - **Fix.** Where the store tells no time, a round disregards a step forward until that has lasted for a day. Expiry is counted from that time too, and not from the last commit's.
 - **Test.** `TestACutClaimsNoTimeThatOnlyAClockWhichWasSetAheadHasReached`.
 - **Cost.** For a day after a right step, times after the last commit, and within the step of the present, are refused.
-- **What remains.** A process that starts with its clock ahead sees no step. The collector's stored belief could bound that, but was not tried.
 
 The same tester found that a recovery ignored a doubt about commits that were dated late, since it had its own copy of the rule. It now shares [the one rule](a-restore-was-wrong-though-the-clocks-had-differed.md).
+
+## A process that starts with its clock ahead
+
+It sees no step, so both harms remained.
+
+- **Fix.** Expiry is counted from no later than the collector's stored belief, plus the time that the owner has seen go by. Whether a dropped database needs a last round is decided by its commits, and not by the time that the backup claims. A round takes back an earlier one's claim to the future.
+- **Tests.** `TestRetentionIsNotCountedFromAClockThatStartsAhead`, and `wrongclock_test.go` in `lifecycle`.
+- **Cost.** After a long stop, a backup of a `file://` store keeps more than its retention until the collector has caught up.
+- **What remains.** Until the next round, the backup claims times that are yet to come. To the node, a clock that is a day ahead looks like a stop of a day. To claim nothing beyond the last commit would refuse every idle database's recent times after any restart, so that was rejected.

@@ -139,7 +139,7 @@ func (ps Periods) String() string {
 	return strings.Join(texts, ", ")
 }
 
-// with adds a period that ends no earlier than the others, and leaves out what is before a horizon.
+// with adds a period, which ends the last if they meet, and leaves out what is before a horizon.
 func (ps Periods) with(added Period, horizon base.Timestamp) (all Periods) {
 	for _, p := range append(slices.Clip(ps), added) {
 		switch {
@@ -159,16 +159,23 @@ func (s *Store) manifests(id base.DatabaseID) manifests {
 	return manifests{s, layout.ManifestPrefix(id)}
 }
 
+// clockSlack is more than the clocks of two rounds may differ by, if both are right.
+const clockSlack = time.Second
+
 // withEdition returns what follows m, with a new edition that covers a period.
 func (m *Manifest) withEdition(edition *manifest.Manifest, covers Period, now base.Timestamp, retention time.Duration) Manifest {
 	next := *m
-	covers.Until = max(covers.Until, m.Periods.Until())
+	if claimed := m.Periods.Until(); claimed.Time().Sub(covers.Until.Time()) <= clockSlack {
+		covers.Until = max(covers.Until, claimed)
+	} else { // an earlier round's clock was ahead, and commits are yet to be made at the times that it claimed
+		covers.Until = max(covers.Until, m.Periods[len(m.Periods)-1].From)
+	}
 	next.Latest, next.Retention, next.Retired, next.Dead = edition, retention, nil, nil
 	next.Periods = m.Periods.with(covers, base.TimestampOf(now.Time().Add(-retention)))
 	switch horizon := next.Periods[0].From; {
 	case m.Latest == nil:
 	case m.Periods.Until() >= horizon && edition.Horizon > max(horizon, m.Latest.Horizon, m.Previous.Until):
-		next.Previous = Kept{m.Number, m.Periods.Until()}
+		next.Previous = Kept{m.Number, min(m.Periods.Until(), covers.Until)}
 		if m.Oldest == (Kept{}) {
 			next.Oldest = next.Previous
 		}

@@ -47,7 +47,17 @@ func (d *DB) Cut(ctx context.Context) (backup.Cut, error) {
 	if err != nil {
 		return backup.Cut{}, err
 	}
-	return backup.Cut{State: state, Until: max(until, state.Manifest.Archived.Time), Sure: until, Release: release}, nil
+	return backup.Cut{State: state, Until: max(until, state.Manifest.Archived.Time), Sure: d.believable(until), Release: release}, nil
+}
+
+// believable holds a time back, if no store vouches for the clock, to what the collector has believed and the time that this
+// owner has seen go by. A process that started with its clock ahead has seen no step.
+func (d *DB) believable(now base.Timestamp) base.Timestamp {
+	if vouched, _ := d.env.CheckClock(); vouched {
+		return now
+	}
+	carried := d.inheritedBelief.Time().Add(d.env.Clock.Now().Sub(d.beganAt))
+	return min(now, max(base.TimestampOf(carried), d.chain.Current().Believed))
 }
 
 // holdHistory keeps the collector from all that the current manifest's history needs, and from more, until release.

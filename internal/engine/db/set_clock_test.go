@@ -41,8 +41,32 @@ func TestACutClaimsNoTimeThatOnlyAClockWhichWasSetAheadHasReached(t *testing.T) 
 			s.t.Errorf("after a commit, it counts retention from %v ahead", sure)
 		}
 		time.Sleep(25 * time.Hour)
-		if _, sure := cut(); sure != 2*fortnight {
-			s.t.Errorf("a day later, it counts retention from %v ahead", sure)
+		if until, sure := cut(); until != 2*fortnight || sure != 0 {
+			s.t.Errorf("a day later, the cut ends %v ahead, and counts retention from %v ahead", until, sure)
+		}
+		believed := time.Now()
+		_, _, err := s.Maintain(s.t.Context(), db.Maintenance{Believed: base.TimestampOf(s.machine.Wall())})
+		s.ok(err)
+		if _, sure := cut(); sure != 2*fortnight-time.Since(believed).Round(time.Second) {
+			s.t.Errorf("once the collector believes the clock, it counts retention from %v ahead", sure)
+		}
+	})
+}
+
+func TestRetentionIsNotCountedFromAClockThatStartsAhead(t *testing.T) {
+	withoutDates(t, func(s timed) {
+		s.write("before")
+		s.ok(s.Close(s.t.Context()))
+		s.machine.Set(2*fortnight, 0)
+		s.env = db.NewEnv(db.EnvConfig{Store: objstore.NewClient(s.bucket, objstore.Config{Clock: s.machine}), Cache: s.env.Cache})
+		s.openAgain()
+		s.write("ahead")
+		time.Sleep(time.Hour)
+		cut, err := s.Cut(s.t.Context())
+		s.ok(err)
+		cut.Release()
+		if behind := time.Since(cut.Sure.Time()); behind < 0 || behind > time.Minute {
+			s.t.Errorf("it counts retention from %v ago", behind)
 		}
 	})
 }

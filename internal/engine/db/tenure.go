@@ -31,7 +31,9 @@ type tenure struct {
 	writer *wal.Writer
 
 	began           base.Timestamp // when the takeover ended, by this node's clock
+	beganAt         clock.Instant  // likewise
 	inheritedTime   base.Timestamp // of the last commit before that
+	inheritedBelief base.Timestamp // the manifest's Believed then
 	inheritedDoubts []manifest.Doubt
 	notes           atomic.Pointer[notes]
 	doubtNews       signal        // for doubtLoop
@@ -49,7 +51,7 @@ func startTenure(r *replayer, chain *manifest.Chain, tail []wal.Group, opts Opti
 	t := &tenure{
 		env: r.env, opts: opts, logger: r.env.Logger.With("db", m.DB, "epoch", m.Epoch),
 		epoch: m.Epoch, chain: chain, log: r.log, pages: r.pages,
-		began: base.TimestampOf(r.env.Clock.Wall()), inheritedTime: r.last.Time,
+		began: base.TimestampOf(r.env.Clock.Wall()), beganAt: r.env.Clock.Now(), inheritedTime: r.last.Time, inheritedBelief: m.Believed,
 		inheritedDoubts: r.env.inheritedDoubts(m, tail, r.last.Time), doubtNews: newSignal(),
 	}
 	t.notes.Store(new(notes))

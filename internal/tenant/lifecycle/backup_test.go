@@ -29,7 +29,8 @@ func withVault(t *testing.T, test func(r *rig, vault *simstore.Store)) {
 
 func withVaultAt(t *testing.T, at version.Cluster, test func(r *rig, vault *simstore.Store)) {
 	synctest.Test(t, func(t *testing.T) {
-		vault, cfg := simstore.New(simstore.NewMemory(), 1), dbtest.NewEnv(t, simstore.NewMemory()).EnvConfig
+		bucket := simstore.NewMemory()
+		vault, cfg := simstore.New(simstore.NewMemory(), 1), dbtest.NewEnv(t, bucket).EnvConfig
 		t.Cleanup(vault.Close)
 		var others sync.Map
 		cfg.OpenStore = func(_ context.Context, url string) (objstore.Bucket, error) {
@@ -37,7 +38,7 @@ func withVaultAt(t *testing.T, at version.Cluster, test func(r *rig, vault *sims
 			return bucket.(objstore.Bucket), nil
 		}
 		r := newRig(t, db.NewEnv(cfg), db.Options{}, time.Hour)
-		r.others, r.Grants = &others, func(*system.State, string) []string { return nil }
+		r.bucket, r.others, r.Grants = bucket, &others, func(*system.State, string) []string { return nil }
 		r.AccountName = func(account []byte) string { return string(account) }
 		r.Roster = func(state *system.State) backup.Roster {
 			roster := backup.Roster{Format: state.ClusterVersion()}

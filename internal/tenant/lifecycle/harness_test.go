@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tenant/hosting"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -21,6 +22,8 @@ type rig struct {
 	t    testing.TB
 	ctx  context.Context
 	node *hosting.Node
+	// bucket is the node's own, if withVault has made it.
+	bucket objstore.Bucket
 	// others has buckets by their URLs: see withVault.
 	others *sync.Map
 	// interloper, if it is set, acts once, just before the next tombstone of a stage is written.

@@ -79,7 +79,7 @@ func (s *Manager) lastRound(ctx context.Context, r BackupRequest, until base.Tim
 		return err
 	}
 	m, err := store.Recent(ctx, source.ID)
-	if err != nil || m.Periods.Until() >= until {
+	if err != nil || m.Periods.Until() >= until && !s.mayOverclaim(ctx, m, until) {
 		return err
 	} else if m.Latest == nil && !keepsHistoryOfNames(s.System.Last()) {
 		return nil // it would be entered after its successor, and so be taken for the name's last holder
@@ -90,6 +90,19 @@ func (s *Manager) lastRound(ctx context.Context, r BackupRequest, until base.Tim
 	}
 	_, err = s.Backup(ctx, r)
 	return err
+}
+
+// mayOverclaim reports whether a backup that claims to reach a time may yet lack an earlier commit. If no store vouches
+// for the clock, the last round's may have been ahead, so only the commits can tell.
+func (s *Manager) mayOverclaim(ctx context.Context, m *backup.Manifest, until base.Timestamp) bool {
+	copied := m.Latest.Archived
+	if vouched, _ := s.Env.CheckClock(); vouched || copied.Time >= until {
+		return false
+	} else if opened := s.Host.Opened(m.Latest.DB); opened != nil {
+		return opened.DB().Last().Seq > copied.Seq
+	}
+	stored, err := manifest.Newest(ctx, s.Env.StoreFor(m.Latest.DB), m.Latest.DB)
+	return err != nil || !stored.Released() || stored.Archived.Seq > copied.Seq
 }
 
 var errErased = fmt.Errorf("%w: it has been dropped, and erased from this backup", ErrNotFound)
