@@ -568,3 +568,17 @@ func TestARecoveryHasTheNamesOfARunThatMetCorruption(t *testing.T) {
 	other.varve(1, "shop is ready.*roster.*corrupt", "recover", "--all", "--from", "file://"+dir+"/vault")
 	other.varve(0, "later is ready", "recover", "later", "--as", "later", "--from", "file://"+dir+"/vault")
 }
+
+func TestACorruptMarkStopsNoBackup(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s, all := startSite(t), []string{"backup", "--all", "--to", "file://" + dir}
+	s.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable)
+	s.varve(0, "", all...)
+	marks, _ := filepath.Glob(dir + "/backup/mark/*")
+	must(t, os.WriteFile(marks[0], []byte("damaged"), 0o666))
+	s.commit(addPhoto("shop", "fern"))
+	s.varve(0, "", all...)
+	s.varve(0, "", "recover", "shop", "--as", "again", "--from", "file://"+dir)
+	expectPhotos(t, s.root, "again.photo", "fern")
+}

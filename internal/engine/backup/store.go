@@ -132,7 +132,13 @@ func (s *Store) Mark(ctx context.Context) (mark string, _ error) {
 		return "", nil
 	}
 	err := s.WhileAnswering(ctx, func(ctx context.Context) error {
-		first, err := chain[Link, *Link]{s, "mark/"}.update(ctx, func(l *Link) bool { return l.Number == 0 })
+		marks, first := chain[Link, *Link]{s, "mark/"}, new(Link)
+		stored, err := s.Backups.Peek(ctx, marks.name(1), objstore.Range{}, nil)
+		if errors.Is(err, objstore.ErrNotFound) {
+			first, err = marks.update(ctx, func(l *Link) bool { return l.Number == 0 })
+		} else if err == nil && marks.decodeInto(1, &first)(stored) != nil {
+			first.Nonce = objstore.HashOf(string(stored)) // what is left of it tells directories apart as well
+		}
 		if err == nil {
 			mark = first.Nonce
 		}
