@@ -30,6 +30,8 @@ const (
 	// the store for openLimit. The wait for the previous owner's lease comes on top of that.
 	openWait  = 30 * time.Second
 	openLimit = 10 * time.Minute
+	// explainLimit is enough for one request.
+	explainLimit = time.Second
 	// closeLimit bounds a clean close. Past it the next owner waits out a lease.
 	// A store that takes seconds for each request gets slowCloseLimit, since a takeover would then take minutes.
 	closeLimit     = 20 * time.Second
@@ -67,6 +69,8 @@ type Node struct {
 
 	mu        sync.Mutex
 	databases map[base.DatabaseID]*database // opening, open or closing
+
+	corrupt sync.Map // has the error of each database whose last opening met corruption
 }
 
 // database is one tenure: the time from when this node starts to open a database until it has closed.
@@ -112,7 +116,7 @@ func (n *Node) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, erro
 			err = d.awaitTurn(ctx)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("opening database %s: %w", id, err)
+			return nil, fmt.Errorf("opening database %s: %w", id, n.explain(ctx, id, err))
 		}
 		if d.err != nil || d.released.Err() == nil && d.manager.DB().Err() == nil {
 			return d.manager, d.err
@@ -121,6 +125,22 @@ func (n *Node) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, erro
 			return nil, fmt.Errorf("reopening database %s: %w", id, err)
 		}
 	}
+}
+
+// explain replaces a timeout by the last opening's error, if that named an object which still seems to be missing.
+// An opening takes longer to believe a 404 than a caller waits, so one who retries after a pause would never hear of it.
+func (n *Node) explain(ctx context.Context, id base.DatabaseID, err error) error {
+	last, known := n.corrupt.Load(id)
+	if !known || !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), explainLimit)
+	defer cancel()
+	corruption := last.(*base.CorruptionError)
+	if _, again := n.cfg.Env.Store.Peek(ctx, corruption.Object, objstore.Range{Length: 1}, nil); errors.Is(again, objstore.ErrNotFound) {
+		return corruption
+	}
+	return err
 }
 
 func (d *database) awaitTurn(ctx context.Context) error {
@@ -187,6 +207,11 @@ func (n *Node) tenure(id base.DatabaseID) (*database, error) {
 func (n *Node) keep(ctx context.Context, id base.DatabaseID, d *database) {
 	log, began := n.cfg.Env.Logger.With("db", id), time.Now()
 	opened, err := n.takeOver(ctx, id)
+	if corruption, ok := errors.AsType[*base.CorruptionError](err); ok {
+		n.corrupt.Store(id, corruption)
+	} else {
+		n.corrupt.Delete(id)
+	}
 	if err != nil {
 		standingBy := id == base.SystemDatabase && errors.Is(err, base.ErrFenced) // and so keeps asking
 		if _, elsewhere := errors.AsType[*base.Elsewhere](err); !elsewhere && !standingBy {

@@ -2,14 +2,18 @@ package hosting_test
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tenant/hosting"
@@ -73,6 +77,44 @@ func TestOpenAfterReleaseGivesTheNextTenure(t *testing.T) {
 			if next, err2 := n.Open(t.Context(), id); err != nil || err2 != nil || next == released {
 				t.Fatalf("got the tenure that is closing, or %v, %v", err, err2)
 			}
+		}
+	})
+}
+
+func TestACallerThatRetriesAfterAPauseHearsOfAMissingObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket := t.Context(), simstore.NewMemory()
+		dead, _ := newNode(t, bucket, "a")
+		dead.StartOpening(id)
+		time.Sleep(time.Second) // or its first archive may have the commit
+		if err := write(t, dead); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second) // for the closing segment
+		dead.Abort(id)
+		deleted := map[string][]byte{}
+		entries, _ := bucket.List(ctx, layout.EpochPrefix(id, 1), "", objstore.MaxBatch)
+		for _, e := range entries {
+			data, _ := bucket.Get(ctx, e.Name, objstore.Range{})
+			if s, err := wal.DecodeSegment(data); err == nil && len(s.Groups) > 0 {
+				deleted[e.Name] = data
+				bucket.Delete(ctx, []string{e.Name})
+			}
+		}
+		n, _ := newNode(t, bucket, "b")
+		write(t, n)
+		for range 3 {
+			time.Sleep(time.Minute)
+			if err := write(t, n); !base.IsCorruption(err) || !strings.Contains(err.Error(), layout.EpochPrefix(id, 1)) {
+				t.Errorf("a retry gave %v", err)
+			}
+		}
+		for name, data := range deleted {
+			bucket.Create(ctx, name, data)
+		}
+		time.Sleep(time.Minute)
+		if err := write(t, n); err != nil {
+			t.Errorf("once it was put back: %v", err)
 		}
 	})
 }
