@@ -81,7 +81,16 @@ func (r upgradeReport) affected() (count int) {
 	return count
 }
 
-func (r upgradeReport) affectsAnything() bool { return r.affected()+len(r.Refused) > 0 }
+func (r upgradeReport) affectsAnything() bool { return r.affected()+len(r.Refused)+len(r.corrupt()) > 0 }
+
+func (r upgradeReport) corrupt() (lines []string) {
+	for _, d := range r.Databases {
+		if d.Corrupt != "" {
+			lines = append(lines, d.Name+": "+d.Corrupt)
+		}
+	}
+	return lines
+}
 
 // waysPastReadOnly returns the statements that lift the modes which would leave tables stale, and so unreadable.
 func (r upgradeReport) waysPastReadOnly() (statements []string) {
@@ -129,6 +138,7 @@ func (r upgradeReport) String() string {
 	list("These tables store the results of expressions, and stay in use while those are checked, and corrected if need be", unconfirmed)
 	list("These have no definer, and so every privilege in their database. Each is given the account that it names, or else yours; drop any that you do not trust", noDefiner)
 	list("These stored expressions are not accepted", r.Refused)
+	list("These databases are corrupt, so their tables cannot be looked at until they are mended", r.corrupt())
 	if !r.affectsAnything() {
 		text.WriteString("No table or stored expression is affected.")
 	}
@@ -204,6 +214,9 @@ func (o adminOptions) rebuild(ctx context.Context, progress io.Writer) error {
 		return err
 	}
 	var failed []error
+	for _, line := range current.corrupt() {
+		failed = append(failed, errors.New("database "+line))
+	}
 	err = o.inEachDatabase(ctx, current.Databases, func(conn *sql.Conn, d upgrade.Database) error {
 		if d.Unqualify != "" {
 			fmt.Fprintf(progress, "updating the views, triggers and procedures of %s\n", d.Name)
@@ -282,7 +295,7 @@ func listCollisions(ctx context.Context, conn *sql.Conn, t storage.StaleTable) s
 	return text.String()
 }
 
-// inEachDatabase calls work with a connection whose current database is each in turn.
+// inEachDatabase calls work with a connection whose current database is each in turn, but for those that are corrupt.
 func (o adminOptions) inEachDatabase(ctx context.Context, databases []upgrade.Database, work func(*sql.Conn, upgrade.Database) error) error {
 	pool, err := o.connect(stockSettings)
 	if err != nil {
@@ -295,6 +308,9 @@ func (o adminOptions) inEachDatabase(ctx context.Context, databases []upgrade.Da
 	}
 	defer conn.Close()
 	for _, d := range databases {
+		if d.Corrupt != "" {
+			continue
+		}
 		_, err := conn.ExecContext(ctx, "USE "+quoteName(d.Name))
 		if err == nil {
 			err = work(conn, d)

@@ -27,6 +27,13 @@ type answer[Out any] struct {
 	Error     string          `json:",omitempty"`
 	Classes   []string        `json:",omitempty"`
 	Elsewhere *base.Elsewhere `json:",omitempty"`
+	Corrupt   *corruption     `json:",omitempty"`
+}
+
+// corruption is a base.CorruptionError, with its cause as text.
+type corruption struct {
+	Object, Cause, Advice string
+	Offset                int64
 }
 
 // classes are the errors that errors.Is still finds on the other node.
@@ -52,6 +59,9 @@ func (m Method[In, Out]) Serve(n *Network, serve func(ctx context.Context, from 
 		if err != nil {
 			reply.Error = err.Error()
 			errors.As(err, &reply.Elsewhere)
+			if c, ok := errors.AsType[*base.CorruptionError](err); ok {
+				reply.Corrupt = &corruption{c.Object, fmt.Sprint(c.Err), c.Advice, c.Offset}
+			}
 			for name, class := range classes {
 				if errors.Is(err, class) {
 					reply.Classes = append(reply.Classes, name)
@@ -102,6 +112,9 @@ func (m Method[In, Out]) Call(ctx context.Context, n *Network, to ID, in In) (Ou
 			if class, ok := classes[name]; ok {
 				failure.classes = append(failure.classes, class)
 			}
+		}
+		if c := reply.Corrupt; c != nil {
+			failure.classes = append(failure.classes, &base.CorruptionError{Object: c.Object, Offset: c.Offset, Err: errors.New(c.Cause), Advice: c.Advice})
 		}
 		return reply.Result, failure
 	}

@@ -77,6 +77,16 @@ func TestErrorsKeepTheirClass(t *testing.T) {
 	}
 }
 
+func TestCorruptionIsStillThatOnTheOtherNode(t *testing.T) {
+	a, b := rpctest.Listen(t), rpctest.Listen(t)
+	sent := &base.CorruptionError{Object: "pack", Offset: 7, Err: errors.New("checksum mismatch"), Advice: "restore it"}
+	echo.Serve(b, func(context.Context, rpc.ID, string) (string, error) { return "", fmt.Errorf("opening: %w", sent) })
+	_, err := echo.Call(t.Context(), a, b.Self(), "")
+	if got, ok := errors.AsType[*base.CorruptionError](err); !ok || got.Error() != sent.Error() {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestOnlyTheRightProcessWithTheRightSecretIsServed(t *testing.T) {
 	otherKey, _ := rpc.NewKey("guess", "")
 	listener := rpctest.Listener(t)

@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -45,6 +46,8 @@ type Database struct {
 	storage.Survey
 	// Unqualify is the statement that takes the name out of the stored code, and gives it a definer, if some needs either.
 	Unqualify string
+	// Corrupt, unless it is empty, says why the schema cannot be read. The survey is then empty.
+	Corrupt string
 }
 
 // Upgrader has what an upgrade needs of a node.
@@ -95,7 +98,9 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 			if qualified || len(d.NoDefiner) > 0 {
 				d.Unqualify = storage.UpdateCodeStatement(entry.Name)
 			}
-			if err != nil {
+			if sqlerr.Corrupted.Is(err) { // which must hold up no other database
+				*d = Database{Name: entry.Name, Corrupt: sqlerr.Translate(err).Message}
+			} else if err != nil {
 				return errUnread(entry, err)
 			}
 			return nil
@@ -103,7 +108,7 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 	}
 	err := group.Wait()
 	return slices.DeleteFunc(surveyed, func(d Database) bool {
-		return len(d.Stale)+len(d.Outdated)+len(d.Unconfirmed)+len(d.Expressions)+len(d.Unqualify) == 0
+		return len(d.Stale)+len(d.Outdated)+len(d.Unconfirmed)+len(d.Expressions)+len(d.Unqualify)+len(d.Corrupt) == 0
 	}), err
 }
 
