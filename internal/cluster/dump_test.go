@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/server"
 )
@@ -106,17 +107,33 @@ func TestADumpHasWhatANodeWithALaterClockHasAcknowledged(t *testing.T) {
 
 // The listing is too long for one batch, and the link to the owner breaks before its last row.
 func TestADumpsLongListingOutlastsABrokenLink(t *testing.T) {
-	r := newRig(t, nil)
-	r.dial("a", "root@/d").must("create table wide (c" + strings.Join(strings.Split("0123456789", ""), " int, c") + " int)")
-	onlooker := r.dial("b", "root@/")
-	listed := r.dial("a", asDumpTool).must("use d", "start transaction with consistent snapshot", "select * from t").start(`select repeat('x', 2000000), 'row',
-		sleep(10 * (column_name = 'c9')) from information_schema.columns where table_schema = 'd' and table_name = 'wide'`)
-	eventually(t, "the owner has come to the last row", func() bool {
-		return onlooker.run("select count(*) from information_schema.processlist where info like 'select repeat%' and time >= 2") == "(1)"
-	})
-	r.nodes["b"].inbound.Strand()
-	if got := <-listed; strings.Count(got, "row") != 10 {
-		t.Errorf("got %.100s", got)
+	reject := func(w *rpctest.Wire) {
+		w.Reject()
+		w.Repair()
+	}
+	for name, c := range map[string]struct {
+		first []string
+		fault func(*rpctest.Wire)
+	}{
+		"the owner's port refuses":       {nil, reject},
+		"the same, after a read of rows": {[]string{"select * from t"}, reject},
+		"its connections end":            {nil, (*rpctest.Wire).Strand},
+		"they end after a read of rows":  {[]string{"select * from t"}, (*rpctest.Wire).Strand},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			r.dial("a", "root@/d").must("create table wide (c" + strings.Join(strings.Split("0123456789", ""), " int, c") + " int)")
+			onlooker := r.dial("b", "root@/")
+			listed := r.dial("a", asDumpTool).must("use d", "start transaction with consistent snapshot").must(c.first...).start(`select repeat('x', 2000000), 'row',
+				sleep(10 * (column_name = 'c9')) from information_schema.columns where table_schema = 'd' and table_name = 'wide'`)
+			eventually(t, "the owner has come to the last row", func() bool {
+				return onlooker.run("select count(*) from information_schema.processlist where info like 'select repeat%' and time >= 2") == "(1)"
+			})
+			c.fault(r.nodes["b"].inbound)
+			if got := <-listed; strings.Count(got, "row") != 10 {
+				t.Errorf("got %.100s", got)
+			}
+		})
 	}
 }
 
