@@ -33,7 +33,7 @@ admits it, and any node that wins refuses it. Otherwise it goes on asking until 
 
 So a restart waits for no dead node. If no serving node has vouched for the store, [etcd has the last word](#when-nobody-is-left-to-ask).
 
-A healthy join costs what it did, two PUTs. 0.2.0 answers contests already, and ignores the new keys.
+A healthy join costs four PUTs. 0.2.0 answers contests already, and ignores the new keys.
 
 ## Traps
 
@@ -103,7 +103,7 @@ The code shrank. No address is admitted on trust, so none has to be erased. Ther
 ## The bucket records its address
 
 All of the above needs etcd to remember, or a peer to answer. A drill with its own `--etcd-prefix`, an emptied etcd, or a node with no etcd served a copy at any address, and said nothing.
-So the bucket now lists the addresses by which it is served, in `system/address/`. A copy has the list too, and is at none of them. The first node to start on a bucket with no list makes one.
+So the bucket now lists the addresses by which it is served, in `system/address/`. A copy has the list too, and is at none of them. The first node to start on a bucket that has never had a list makes one.
 
 The hard part is the fifth option's objection: one store has many addresses. A node that is not on the list adds itself after either of two proofs.
 
@@ -130,6 +130,7 @@ With neither, it looks again for 30 s, since a newer list may be hidden for that
 A copy at the same address that is as new as the landmark, or that meets an empty etcd, [cannot be told from the original](what-a-node-cannot-know.md#a-copy-of-the-bucket-while-every-other-node-is-silent).
 
 A copy that is admitted while all the others are silent serves its own clients until one of them returns. What it commits meanwhile is in the store that it was given, as if it had no `--etcd`, and the original is untouched. If the others return as new processes, it is they that are refused.
-A replica that receives each object within the milliseconds of a contest passes for the original.
+Without etcd, only [the last owner's address](bugs/a-spare-on-a-copy-took-over.md#a-copy-from-before-the-owners-restart) is asked, and only at the start.
+Each node goes first in one of two contests, so [no replica is quick enough](bugs/a-spare-on-a-copy-took-over.md#a-replica-that-is-quick-enough) to pass for the original, unless it is replicated both ways.
 
 The tests are in `internal/cluster/copy_test.go`, `internal/cluster/address` and `internal/cluster/kin`.

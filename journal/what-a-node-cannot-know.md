@@ -18,8 +18,9 @@ To refuse is never to recover from a crash. The argument holds for any protocol,
 
 A wait shows nothing more, and there is nobody left to ask. So only that much is assumed: that nobody deletes every object which was written for a commit, and all that follow.
 
-**The loss of one object is only a cost.** A quiet log [gets a closing segment](bugs/a-deleted-last-segment-went-unnoticed.md#the-closing-segment), and the loss is then named. If the node dies in the half second before that, one deletion still goes unnoticed.
-A second object before each acknowledgement would cure that, at twice the requests of a busy log, and the slower of two PUTs in every commit. It was not built, so that case is a [known issue](../docs/known-issues.md), and no assumption.
+**The loss of one object is only a cost.** A quiet log [gets a closing segment](bugs/a-deleted-last-segment-went-unnoticed.md#the-closing-segment), and the loss is then named. If the node dies or loses the store in the half second before that, one deletion still goes unnoticed.
+The pair above shows that nothing short of a second object before the acknowledgement can cure this: the owner may die as its reply leaves, so a closing segment that is sent sooner only narrows the case.
+That second object would come at twice the requests of a busy log, and the slower of two PUTs in every commit. It was not built, so that case is a [known issue](../docs/known-issues.md), and no assumption.
 
 ## An error that no witness sees
 
@@ -55,14 +56,15 @@ The promises still assume that the witness's clock ran. That too is a cost and n
 
 To wait for a peer, or to refuse, keeps B down until an operator acts. There is nobody to send a message to.
 
-A copy at another address [is refused by its own record](copies-of-the-store.md#the-bucket-records-its-address), and an older one [by etcd](copies-of-the-store.md#when-nobody-is-left-to-ask). Two more pairs remain, in which that evidence does not exist.
+A copy at another address [is refused by its own record](copies-of-the-store.md#the-bucket-records-its-address), and an older one [by etcd](copies-of-the-store.md#when-nobody-is-left-to-ask). Three more pairs remain, in which that evidence does not exist.
 
 | A | B, which must be served |
 |---|---|
 | An older copy has the usual address, and etcd is empty. | At the time of that copy, every machine was lost, and etcd too (promises 1 and 43). |
+| A copy has the usual address. There is no etcd, and the original is served from an address that the copy does not name. | The last owner has died, and nothing else runs (promise 45). |
 | A bucket that only 0.3.0 has served is copied to another address, and etcd is empty. | The bucket was moved as the manual of 0.3.0 says, and is next served by this build (promise 51). |
 
-In the second pair a refusal is possible if the bucket had a cluster, whose claims hold a hash of an address. But that is one node's address, so it would also refuse an unmoved bucket to a node in another zone. The first start of this build ends the case.
+In the last pair a refusal is possible if the bucket had a cluster, whose claims hold a hash of an address. But that is one node's address, so it would also refuse an unmoved bucket to a node in another zone. The first start of this build ends the case.
 
 To close the last seconds, etcd would have to hear of each commit before its acknowledgement. Promise 44 has commits go on without etcd.
 

@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/lab/localcluster"
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+	buckets "github.com/varvedb/varve/internal/objstore/stores"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -118,9 +119,7 @@ func writeReleaseBucket(t *testing.T) {
 	zipFolder(t, dir, filepath.Join("testdata", "releases", *writeRelease+".zip"))
 }
 
-// zipFolder leaves out a bucket's address, since every test that opens the bucket has it at a new one.
 func zipFolder(t *testing.T, dir, path string) {
-	must(t, os.RemoveAll(filepath.Join(dir, address.Prefix)))
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
 	must(t, err)
 	defer file.Close()
@@ -129,12 +128,21 @@ func zipFolder(t *testing.T, dir, path string) {
 	must(t, archive.Close())
 }
 
+// unzipped adopts a bucket that records its address, since it is now at a new one.
 func unzipped(t *testing.T, path string) (dir string) {
 	archive, err := zip.OpenReader(path)
 	must(t, err)
 	defer archive.Close()
 	dir = t.TempDir()
 	must(t, os.CopyFS(dir, archive))
+	for _, store := range []string{dir, filepath.Join(dir, "store")} {
+		if _, err := os.Stat(filepath.Join(store, address.Prefix)); err == nil {
+			bucket, err := buckets.Open(t.Context(), "file://"+store)
+			must(t, err)
+			_, _, err = address.Adopt(t.Context(), bucket, false)
+			must(t, err)
+		}
+	}
 	return dir
 }
 

@@ -58,7 +58,7 @@ type Config struct {
 	// Renumbered hears that Number has changed.
 	Renumbered func()
 	// CheckAddress, unless it is nil, has the last word on whether the store is a copy. For vouched, see address.Applicant.
-	CheckAddress func(ctx context.Context, vouched func(context.Context, []string) bool) error
+	CheckAddress func(ctx context.Context, kinHasServed bool, vouched func(context.Context, []string) bool) error
 }
 
 // DefaultFailureTimeout leaves a takeover, which waits out a lease of 2 s, time to end within 5 s.
@@ -149,7 +149,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	}
 	close(c.joined)
 	if err = c.checkAdmission(ctx); err == nil && cfg.CheckAddress != nil {
-		err = cmp.Or(cfg.CheckAddress(ctx, c.vouched), context.Cause(c.ousted))
+		err = cmp.Or(cfg.CheckAddress(ctx, c.kin.HasServed(), c.vouched), context.Cause(c.ousted))
 	}
 	if err == nil {
 		err = c.reserveNumber(ctx)

@@ -11,12 +11,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/cluster/directory"
+	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/server"
@@ -35,6 +39,31 @@ func (r *rig) backup() objstore.Bucket {
 		}
 	}
 	return to
+}
+
+// backupOfTheSilent is backup, for nodes that are to seem paused or dead. No wire cuts their --http ports, so the copy's claims name another.
+func (r *rig) backupOfTheSilent() objstore.Bucket {
+	ctx, copied := r.t.Context(), r.backup().(*simstore.Memory)
+	entries, _ := copied.List(ctx, layout.ManifestPrefix(base.SystemDatabase), "", objstore.MaxBatch)
+	for _, e := range entries {
+		data, _ := copied.Get(ctx, e.Name, objstore.Range{})
+		if m, err := manifest.Decode(data); err == nil && m.Owner != "" {
+			m.Owner = strings.Replace(m.Owner, failover.HostOf(m.Owner)+"/", "127.0.0.1:1/", 1)
+			copied.Put(ctx, e.Name, m.Encode())
+		}
+	}
+	return copied
+}
+
+func TestACopyIsRefusedIfOnlyTheLastOwnersHTTPPortAnswers(t *testing.T) {
+	r := newRig(t, nil)
+	r.end()
+	r.edit = func(cfg *server.Config) {
+		cfg.Bucket, cfg.Cluster.Etcd.Prefix, cfg.StartPatience = r.backup(), "/drill", time.Millisecond
+	}
+	if err := r.start("restored", "secret"); !errors.Is(err, address.ErrCopy) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestANodeWithACopyOfTheStoreDoesNotStart(t *testing.T) {
@@ -129,7 +158,7 @@ func TestANodeAtTheUsualAddressReplacesMembersThatAreAllSilent(t *testing.T) {
 func TestACopyIsOustedWhenSilentMembersReturn(t *testing.T) {
 	r := newRig(t, nil)
 	mend := r.silence()
-	r.edit = func(cfg *server.Config) { cfg.Bucket = r.backup() }
+	r.edit = func(cfg *server.Config) { cfg.Bucket = r.backupOfTheSilent() }
 	if err := r.start("restored", "secret"); err != nil {
 		t.Fatal(err)
 	}
@@ -166,7 +195,7 @@ func (r *rig) end() {
 func TestACopyReplacesAClusterThatHasEndedOnlyOnceAdoptedUnderANewPrefix(t *testing.T) {
 	r := newRig(t, nil)
 	r.end()
-	copied := elsewhere{r.backup()}
+	copied := elsewhere{r.backupOfTheSilent()}
 	r.edit = func(cfg *server.Config) { cfg.Bucket = copied }
 	if err := r.start("refused", "secret"); !errors.Is(err, cluster.ErrWrongStore) || !strings.Contains(err.Error(), "use a new --etcd-prefix") {
 		t.Fatalf("under the old prefix, its start gave %v", err)

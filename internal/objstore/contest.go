@@ -8,9 +8,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// Two nodes learn whether they have one store by creating the same name: one calls Challenge, and then the other Contest.
+// Two nodes learn whether they have one store by creating the same names: one calls SharedWith, and has the other call Contest.
 
 // contenderBytes is what Contest writes.
 const contenderBytes = "contender\n"
@@ -25,34 +27,77 @@ func (c *Client) unwatched() *Client {
 	return &view
 }
 
-// Challenge creates an object with a new name, for another node to Contest.
-func (c *Client) Challenge(ctx context.Context, challenge []byte) (name string, _ error) {
-	name = ProbeName()
-	return name, c.unwatched().Create(WithPriority(ctx, PriorityLog), name, challenge, nil)
+// A Rival has another node Contest a name.
+type Rival func(ctx context.Context, name string) (won bool, _ error)
+
+// SharedWith reports whether a rival has this very store. The challenge is what this node writes, which the rival must know.
+// Each of the two goes first in one contest, since a replica may receive an object in time to make its node lose.
+func (c *Client) SharedWith(ctx context.Context, rival Rival, challenge []byte) (bool, error) {
+	c, ctx = c.unwatched(), WithPriority(ctx, PriorityLog)
+	var rivalLost, rivalWon bool
+	contests, ctx := errgroup.WithContext(ctx)
+	contests.Go(func() (err error) {
+		rivalLost, err = c.goFirst(ctx, rival, challenge)
+		return err
+	})
+	contests.Go(func() (err error) {
+		// This node cannot see whether the rival's object was deleted as litter, so it takes two wins to disprove.
+		if rivalWon, err = c.goSecond(ctx, rival, challenge); !rivalWon && err == nil {
+			rivalWon, err = c.goSecond(ctx, rival, challenge)
+		}
+		return err
+	})
+	err := contests.Wait()
+	return rivalLost && rivalWon, err
 }
 
-// Contest creates the name of another node's Challenge, and reports whether it won all the same.
-// Unlike Create, it reads the object only if it may have lost to a try of its own.
+func (c *Client) goFirst(ctx context.Context, rival Rival, challenge []byte) (oneWinner bool, _ error) {
+	name := ProbeName()
+	if err := c.Create(ctx, name, challenge, nil); err != nil {
+		return false, err
+	}
+	if won, err := rival(ctx, name); !won || err != nil {
+		return err == nil, err
+	}
+	if stored, err := c.Read(ctx, name, Range{}, checkContested(challenge)); err != nil || bytes.Equal(stored, challenge) {
+		return false, err
+	}
+	// A node whose clock is far ahead has deleted the challenge as litter, or else replication has overwritten it.
+	// Only in one store does a deletion here free the name there.
+	if err := c.Delete(ctx, []string{name}); err != nil {
+		return false, err
+	}
+	return rival(ctx, name)
+}
+
+func (c *Client) goSecond(ctx context.Context, rival Rival, challenge []byte) (oneWinner bool, _ error) {
+	name := ProbeName()
+	if _, err := rival(ctx, name); err != nil {
+		return false, err
+	}
+	won, err := c.contend(ctx, name, challenge, challenge)
+	return !won && err == nil, err
+}
+
+// Contest creates a name for another node's SharedWith, and reports whether it won.
 func (c *Client) Contest(ctx context.Context, name string, challenge []byte) (won bool, _ error) {
 	if !strings.HasPrefix(name, probePrefix) {
 		return false, fmt.Errorf("%q is not the name of a probe", name)
 	}
-	c, ctx = c.unwatched(), WithPriority(ctx, PriorityLog)
-	r := c.createRequest(ctx, name, []byte(contenderBytes))
+	return c.unwatched().contend(WithPriority(ctx, PriorityLog), name, []byte(contenderBytes), challenge)
+}
+
+// contend is Create, but reads the object only if it may have lost to a try of its own.
+func (c *Client) contend(ctx context.Context, name string, data, challenge []byte) (won bool, _ error) {
+	r := c.createRequest(ctx, name, data)
 	err := c.persist(ctx, r).err
 	if r.failures > 0 {
-		err = c.settle(ctx, r, err, []byte(contenderBytes), checkContested(challenge))
+		err = c.settle(ctx, r, err, data, checkContested(challenge))
 	}
 	if errors.Is(err, ErrExists) {
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// ChallengeStands reports whether the object still holds what Challenge wrote, and not what Contest did.
-func (c *Client) ChallengeStands(ctx context.Context, name string, challenge []byte) (bool, error) {
-	stored, err := c.unwatched().Read(ctx, name, Range{}, checkContested(challenge))
-	return bytes.Equal(stored, challenge), err
 }
 
 // checkContested has a body read again if neither node wrote it.

@@ -3,6 +3,7 @@ package objstore_test
 import (
 	"bytes"
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,10 +12,16 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-// deaf is a bucket that answers no create and no read.
-type deaf struct{ objstore.Bucket }
+// deaf is a bucket that answers no read, nor any create unless creates is set.
+type deaf struct {
+	objstore.Bucket
+	creates bool
+}
 
-func (deaf) Create(ctx context.Context, _ string, _ []byte) error {
+func (b deaf) Create(ctx context.Context, name string, data []byte) error {
+	if b.creates {
+		return b.Bucket.Create(ctx, name, data)
+	}
 	<-ctx.Done()
 	return ctx.Err()
 }
@@ -26,13 +33,14 @@ func (deaf) Get(ctx context.Context, _ string, _ objstore.Range) ([]byte, error)
 
 func TestAContestThatIsGivenUpLeavesNoStall(t *testing.T) {
 	name, challenge := objstore.ProbeName(), []byte("joiner")
+	wins := func(context.Context, string) (bool, error) { return true, nil }
 	for step, run := range map[string]func(context.Context, *objstore.Client){
-		"challenge": func(ctx context.Context, c *objstore.Client) { c.Challenge(ctx, challenge) },
+		"challenge": func(ctx context.Context, c *objstore.Client) { c.SharedWith(ctx, wins, challenge) },
 		"contest":   func(ctx context.Context, c *objstore.Client) { c.Contest(ctx, name, challenge) },
-		"read back": func(ctx context.Context, c *objstore.Client) { c.ChallengeStands(ctx, name, challenge) },
+		"read back": func(ctx context.Context, c *objstore.Client) { c.SharedWith(ctx, wins, challenge) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c := objstore.NewClient(deaf{simstore.NewMemory()}, objstore.Config{})
+			c := objstore.NewClient(deaf{simstore.NewMemory(), step == "read back"}, objstore.Config{})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			run(ctx, c)
@@ -43,16 +51,15 @@ func TestAContestThatIsGivenUpLeavesNoStall(t *testing.T) {
 	}
 }
 
-// garbled is a bucket that loses the reply to its first create, and damages its first read.
+// garbled is a bucket that loses the reply to the first create of each name, and damages its first read.
 type garbled struct {
 	objstore.Bucket
-	created, read bool
+	created, read sync.Map
 }
 
 func (b *garbled) Create(ctx context.Context, name string, data []byte) error {
 	err := b.Bucket.Create(ctx, name, data)
-	if !b.created {
-		b.created = true
+	if _, again := b.created.LoadOrStore(name, true); !again {
 		return context.DeadlineExceeded
 	}
 	return err
@@ -60,30 +67,47 @@ func (b *garbled) Create(ctx context.Context, name string, data []byte) error {
 
 func (b *garbled) Get(ctx context.Context, name string, part objstore.Range) ([]byte, error) {
 	data, err := b.Bucket.Get(ctx, name, part)
-	if err == nil && !b.read {
-		b.read, data = true, bytes.ToUpper(data)
+	if _, again := b.read.LoadOrStore(name, true); err == nil && !again {
+		data = bytes.ToUpper(data)
 	}
 	return data, err
 }
 
+func wantShared(t *testing.T, want bool, own, theirs objstore.Bucket) {
+	t.Helper()
+	challenge, other := []byte("joiner"), objstore.NewClient(theirs, objstore.Config{})
+	rival := func(ctx context.Context, name string) (bool, error) { return other.Contest(ctx, name, challenge) }
+	if got, err := objstore.NewClient(own, objstore.Config{}).SharedWith(t.Context(), rival, challenge); got != want || err != nil {
+		t.Errorf("shared is %v, and not %v: %v", got, want, err)
+	}
+}
+
 func TestADamagedReadDoesNotDecideAContest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, challenge, own := t.Context(), []byte("joiner"), simstore.NewMemory()
-		through := func(b objstore.Bucket) *objstore.Client {
-			return objstore.NewClient(&garbled{Bucket: b}, objstore.Config{})
-		}
-		name, err := through(own).Challenge(ctx, challenge)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if won, err := through(own).Contest(ctx, name, challenge); won || err != nil {
-			t.Errorf("in the same store: won %v, %v", won, err)
-		}
-		if won, err := through(simstore.NewMemory()).Contest(ctx, name, challenge); !won || err != nil {
-			t.Errorf("in another store: won %v, %v", won, err)
-		}
-		if stands, err := through(own).ChallengeStands(ctx, name, challenge); !stands || err != nil {
-			t.Errorf("stands %v, %v", stands, err)
-		}
+		own := simstore.NewMemory()
+		wantShared(t, true, &garbled{Bucket: own}, &garbled{Bucket: own})
+		wantShared(t, false, &garbled{Bucket: own}, &garbled{Bucket: simstore.NewMemory()})
+	})
+}
+
+// replicated is a bucket whose replica has each object before its create returns, in place of any of that name.
+type replicated struct {
+	objstore.Bucket
+	replica *simstore.Memory
+}
+
+func (b replicated) Create(ctx context.Context, name string, data []byte) error {
+	if err := b.Bucket.Create(ctx, name, data); err != nil {
+		return err
+	}
+	return b.replica.Put(ctx, name, data)
+}
+
+func TestAnInstantReplicaDoesNotPassForItsOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original := replicated{simstore.NewMemory(), simstore.NewMemory()}
+		wantShared(t, false, original, original.replica)
+		wantShared(t, false, original.replica, original)
+		wantShared(t, true, original, original)
 	})
 }

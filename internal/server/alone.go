@@ -49,7 +49,7 @@ func (p *Process) standAlone(cfg hosting.Config) {
 	ousted, oust := context.WithCancelCause(context.Background())
 	p.soloOusted = ousted
 	go func() {
-		if err := solo.CompareStores(ctx, standbyEvery); err != nil {
+		if err := solo.CompareStores(ctx, p.comparer(), standbyEvery); err != nil {
 			oust(err)
 		}
 	}()

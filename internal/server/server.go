@@ -286,7 +286,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	}
 	nodeCfg := hosting.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter}
 	if len(cfg.Cluster.Etcd.Endpoints) == 0 {
-		if err := p.checkAddress(ctx, nil); err != nil {
+		if err := p.checkAddress(ctx, false, nil); err != nil {
 			return err
 		}
 		p.standAlone(nodeCfg)
@@ -295,6 +295,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	}
 	p.named.Store(true)
 	p.spares = takeover.ServeClaims(mux, p.node, env)
+	p.comparer().Serve(mux)
 	p.lifecycleManager = lifecycle.Start(lifecycle.Config{
 		Env: env, Host: p.host, System: p.system, Retention: cfg.Retention, Placed: p.placedHere,
 		HasLeftovers: storage.HasLeftovers, Clean: p.clean,

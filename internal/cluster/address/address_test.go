@@ -152,9 +152,9 @@ func TestARecordKeepsItsFormatAndHoldsNoPassword(t *testing.T) {
 	must(t, admit(t.Context(), b, false, 0))
 	stored, err := b.Get(t.Context(), "system/address/fffffffffffffffe", objstore.Range{})
 	must(t, err)
-	addresses, err := Decode(stored)
+	record, err := Decode(stored)
 	must(t, err)
-	if got := hex.EncodeToString(stored); got != "56414452015b2268747470733a2f2f686f73742073333a2f2f6275636b65742f225d2eaed9def015f2a1" || !slices.Equal(addresses, []string{"https://host s3://bucket/"}) {
-		t.Errorf("it is %s, with %q", got, addresses)
+	if got := hex.EncodeToString(stored); got != "56414452017b22616464726573736573223a5b2268747470733a2f2f686f73742073333a2f2f6275636b65742f225d7d5b9bb672aca7474a" || !slices.Equal(record.Addresses, []string{"https://host s3://bucket/"}) {
+		t.Errorf("it is %s, with %q", got, record.Addresses)
 	}
 }

@@ -27,22 +27,39 @@ const (
 
 var format = codec.Format{Magic: "VADR", Version: 1}
 
-// record has the number zero if the bucket has none, and no addresses if it is corrupt.
+// Contents is what a record holds.
+type Contents struct {
+	Addresses []string `json:"addresses"`
+	// Adopted is the system database's epoch when the bucket was last adopted in its own right. Who had it until then has no say.
+	Adopted base.Epoch `json:"adopted,omitempty"`
+}
+
+// record has the number zero if the bucket has none.
 type record struct {
-	number    uint64
-	addresses []string
+	Contents
+	number  uint64
+	corrupt bool
 }
 
 func recordName(number uint64) string { return fmt.Sprintf("%s%016x", Prefix, ^number) }
 
-// Decode returns the addresses in a record.
-func Decode(object []byte) (addresses []string, _ error) {
+// Decode returns what a record holds.
+func Decode(object []byte) (c Contents, _ error) {
 	body, err := format.Open(object)
 	if err != nil {
-		return nil, err
+		return c, err
 	}
-	err = json.Unmarshal(body, &addresses)
-	return addresses, err
+	err = json.Unmarshal(body, &c)
+	return c, err
+}
+
+// Check reads the newest record that the store shows. If that is corrupt, it returns a *base.CorruptionError.
+func Check(ctx context.Context, store *objstore.Client) error {
+	r, err := newest(ctx, store, record{})
+	if err == nil && r.corrupt {
+		return &base.CorruptionError{Object: recordName(r.number), Err: errors.New(`no node can start until it is put back, or "varve adopt" replaces it`)}
+	}
+	return err
 }
 
 // newest returns the last record that the store shows, or known if it shows none later. It may be stale.
@@ -61,6 +78,7 @@ func newest(ctx context.Context, store *objstore.Client, known record) (record, 
 		found := record{number: next}
 		_, err := read(ctx, recordName(next), objstore.Range{}, found.decode)
 		if err == nil || base.IsCorruption(err) {
+			found.corrupt = err != nil
 			known = found
 		} else if errors.Is(err, objstore.ErrNotFound) {
 			return known, nil
@@ -71,20 +89,20 @@ func newest(ctx context.Context, store *objstore.Client, known record) (record, 
 }
 
 func (r *record) decode(object []byte) (err error) {
-	r.addresses, err = Decode(object)
+	r.Contents, err = Decode(object)
 	return err
 }
 
-// follow tries to create the record after r, and returns whichever has that number.
+// follow tries to create the record after r, with other addresses, and returns whichever has that number.
 func (r record) follow(ctx context.Context, store *objstore.Client, addresses []string) (_ record, won bool, _ error) {
-	addresses = addresses[max(len(addresses)-maxAddresses, 0):]
-	body, _ := json.Marshal(addresses)
-	next := record{r.number + 1, addresses}
+	next := record{number: r.number + 1, Contents: Contents{addresses[max(len(addresses)-maxAddresses, 0):], r.Adopted}}
+	body, _ := json.Marshal(next.Contents)
 	rival := record{number: next.number}
 	switch err := store.Create(ctx, recordName(next.number), codec.End(append(format.Begin(len(body)), body...)), rival.decode); {
 	case err == nil:
 		return next, true, nil
 	case errors.Is(err, objstore.ErrExists) || base.IsCorruption(err):
+		rival.corrupt = base.IsCorruption(err)
 		return rival, false, nil
 	default:
 		return r, false, err

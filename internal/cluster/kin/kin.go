@@ -144,10 +144,10 @@ func (p *Prover) compare(id rpc.ID) error {
 	} else if untold != nil && p.cfg.Peers.Health(id).Down() {
 		return untold
 	}
-	switch differs, err := p.differs(ctx, id); {
+	switch same, err := p.sharesStore(ctx, id); {
 	case err != nil:
 		return err
-	case !differs:
+	case same:
 		p.merge(theirs)
 		p.tell(ctx, id, sameStore) // first, or this node's next call would start a contest the other way
 		p.accept(id, theirs)
@@ -185,18 +185,9 @@ func (p *Prover) answer(_ context.Context, from rpc.ID, m message) (message, err
 	return message{Family: own}, nil
 }
 
-// differs holds a contest.
-func (p *Prover) differs(ctx context.Context, id rpc.ID) (bool, error) {
-	mine := []byte(p.cfg.Peers.Self())
-	name, err := p.cfg.Store.Challenge(ctx, mine)
-	if err != nil {
-		return false, err
-	}
-	if won, err := Contest.Call(ctx, p.cfg.Peers, id, name); !won {
-		return false, err
-	}
-	// A node whose clock is far ahead may have deleted the object as litter, between the two creates.
-	return p.cfg.Store.ChallengeStands(ctx, name, mine)
+func (p *Prover) sharesStore(ctx context.Context, id rpc.ID) (bool, error) {
+	rival := func(ctx context.Context, name string) (bool, error) { return Contest.Call(ctx, p.cfg.Peers, id, name) }
+	return p.cfg.Store.SharedWith(ctx, rival, []byte(p.cfg.Peers.Self()))
 }
 
 func (p *Prover) own() family {

@@ -23,7 +23,6 @@ import (
 //
 //	GET URL/ID   204 if it serves that database, and otherwise 404
 //	GET URL      the ids of the databases that it has open, as JSON
-//	PUT URL/probe/NAME   201 if it has created that probe, and 409 if its store had it: see CompareStores
 
 const (
 	// askLimit is how long a claimant has to answer. It leaves time for an idle
@@ -36,9 +35,9 @@ const (
 
 // NewOwnerURL returns the name by which a node with this HTTP address signs its
 // claims, which is also where others can ask about them. Its random part tells
-// this process from an earlier one on the same address.
+// this process from an earlier one on the same address, and is tagged with its build as an rpc.ID is.
 func NewOwnerURL(httpAddress string) string {
-	return "http://" + httpAddress + "/claims/" + rand.Text()
+	return "http://" + httpAddress + "/claims/" + rand.Text() + version.Supported.Tag()
 }
 
 // OwnerURL is NewOwnerURL for a member of a cluster, which has a unique name already.
@@ -63,13 +62,6 @@ func ServeClaims(mux *http.ServeMux, n *hosting.Node, env *db.Env) *Spares {
 	mux.HandleFunc("GET /claims/{owner}", func(w http.ResponseWriter, r *http.Request) {
 		if isMine(r) {
 			json.NewEncoder(w).Encode(slices.Collect(maps.Keys(n.All())))
-		} else {
-			http.NotFound(w, r)
-		}
-	})
-	mux.HandleFunc("PUT /claims/{owner}/probe/{name}", func(w http.ResponseWriter, r *http.Request) {
-		if isMine(r) {
-			answerContest(w, r, env.Store)
 		} else {
 			http.NotFound(w, r)
 		}

@@ -2,20 +2,24 @@ package takeover
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
-	"path"
 	"regexp"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-// A copy of the store can have the original's very address, such as that of a proxy on each machine. So a node that stands
-// by holds one contest with the node that serves, as in package kin. If they differ, the spare has the copy:
-// it has read a claim that the other wrote elsewhere.
+// A copy of the store can have the original's very address, such as that of a proxy on each machine. So a node holds a contest, as in
+// package kin, with whichever process runs where the system database was last claimed. If that has the same store ID but
+// another store, this node has the copy: it has read a claim that was written elsewhere.
+//
+//	GET /claims/store/ID              204 if its store has that ID, and otherwise 404
+//	PUT /claims/store/ID/probe/NAME   201 if it has created that probe, and 409 if its store had it
 
 const (
 	contestLimit = time.Minute
@@ -24,50 +28,72 @@ const (
 
 var probeName = regexp.MustCompile(`^\d+-[A-Z2-7]+$`)
 
-func answerContest(w http.ResponseWriter, r *http.Request, store *objstore.Client) {
-	name := r.PathValue("name")
-	if !probeName.MatchString(name) {
-		http.NotFound(w, r)
-	} else if won, err := store.Contest(r.Context(), "probe/"+name, []byte(r.PathValue("owner"))); err != nil {
-		w.WriteHeader(http.StatusServiceUnavailable)
-	} else if won {
-		w.WriteHeader(http.StatusCreated)
-	} else {
-		w.WriteHeader(http.StatusConflict)
+// Comparer compares a node's store with those of nodes that are not its peers.
+type Comparer struct {
+	Store *objstore.Client
+	// StoreID is the same in a store and its copies.
+	StoreID string
+}
+
+// Serve answers the comparisons of other nodes.
+func (c Comparer) Serve(mux *http.ServeMux) {
+	mux.HandleFunc("GET /claims/store/{id}", func(w http.ResponseWriter, r *http.Request) {
+		if r.PathValue("id") == c.StoreID {
+			w.WriteHeader(http.StatusNoContent)
+		} else {
+			http.NotFound(w, r)
+		}
+	})
+	mux.HandleFunc("PUT /claims/store/{id}/probe/{name}", func(w http.ResponseWriter, r *http.Request) {
+		name := r.PathValue("name")
+		if r.PathValue("id") != c.StoreID || !probeName.MatchString(name) {
+			http.NotFound(w, r)
+		} else if won, err := c.Store.Contest(r.Context(), "probe/"+name, []byte(c.StoreID)); err != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if won {
+			w.WriteHeader(http.StatusCreated)
+		} else {
+			w.WriteHeader(http.StatusConflict)
+		}
+	})
+}
+
+// Compare is an address.Applicant's. It returns nil if the process at an owner's address has this store, or has nothing to say
+// about it, as in release 0.3.0. Any error but address.ErrCopy means that it did not answer.
+func (c Comparer) Compare(ctx context.Context, ownerURL string) error {
+	host := failover.HostOf(ownerURL)
+	url := "http://" + host + "/claims/store/" + c.StoreID
+	if status, _, err := ask(ctx, http.MethodGet, url, askLimit); status != http.StatusNoContent {
+		return err
 	}
+	same, err := c.Store.SharedWith(ctx, func(ctx context.Context, name string) (bool, error) {
+		status, _, err := ask(ctx, http.MethodPut, url+"/"+name, contestLimit)
+		if err == nil && status != http.StatusCreated && status != http.StatusConflict {
+			err = fmt.Errorf("%s answered a contest with status %d", host, status)
+		}
+		return status == http.StatusCreated, err
+	}, []byte(c.StoreID))
+	if err == nil && !same {
+		return fmt.Errorf("%w of the store that the node at %s has", address.ErrCopy, host)
+	}
+	return err
 }
 
 // CompareStores compares this node's store with that of each node for which it stands by. It returns nil when ctx ends, or an error if it has a copy.
-func (s *Solo) CompareStores(ctx context.Context, every time.Duration) error {
+func (s *Solo) CompareStores(ctx context.Context, c Comparer, every time.Duration) error {
 	for compared := ""; clock.Sleep(ctx, every) == nil; {
 		in := s.lastIncumbent()
 		if in.Serves != failover.Yes || in.URL == compared {
 			continue
 		}
-		if differs, err := s.differs(ctx, in.URL); err != nil {
-			clock.Sleep(ctx, contestPause)
-		} else if differs {
-			return fmt.Errorf("--store is a copy of the store that %s serves: check --store and the endpoint", failover.HostOf(in.URL))
-		} else {
+		switch err := c.Compare(ctx, in.URL); {
+		case err == nil:
 			compared = in.URL
+		case errors.Is(err, address.ErrCopy):
+			return fmt.Errorf("%w: check --store and the endpoint", err)
+		default:
+			clock.Sleep(ctx, contestPause)
 		}
 	}
 	return nil
-}
-
-// differs returns false if the owner holds no contests, as in release 0.3.0.
-func (s *Solo) differs(ctx context.Context, ownerURL string) (bool, error) {
-	challenge := []byte(path.Base(ownerURL))
-	name, err := s.Env.Store.Challenge(ctx, challenge)
-	if err != nil {
-		return false, err
-	}
-	switch status, _, err := ask(ctx, http.MethodPut, ownerURL+"/"+name, contestLimit); status {
-	case http.StatusCreated:
-		return s.Env.Store.ChallengeStands(ctx, name, challenge)
-	case http.StatusServiceUnavailable:
-		return false, fmt.Errorf("%s cannot reach the store", failover.HostOf(ownerURL))
-	default:
-		return false, err
-	}
 }

@@ -165,7 +165,7 @@ func (c *checker) run(ctx context.Context) error {
 	}
 	c.report.Checkpoints = len(c.timeline.Checkpoints)
 	for _, step := range []func(context.Context) error{
-		c.checkFirstManifest, c.checkTrees, c.checkLog, c.checkObjects, c.countNewBlobs, c.measure,
+		c.checkFirstManifest, c.checkAddress, c.checkTrees, c.checkLog, c.checkObjects, c.countNewBlobs, c.measure,
 	} {
 		if err := c.step(ctx, step); err != nil {
 			return err

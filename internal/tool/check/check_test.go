@@ -220,6 +220,19 @@ func TestABlobThatHoldsAnotherIsNamed(t *testing.T) {
 	})
 }
 
+func TestTheRecordOfAddressesIsChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket, record := t.Context(), simstore.NewMemory(), "system/address/fffffffffffffffe"
+		d := dbtest.OpenIn(t, dbtest.NewEnv(t, bucket), base.NewDatabaseID(), db.Options{})
+		must(t, d.Close(ctx))
+		must(t, bucket.Put(ctx, record, []byte("damaged")))
+		report, err := check.Run(ctx, dbtest.NewEnv(t, bucket), d.ID(), false)
+		if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], record) || !strings.Contains(report.Problems[0], "varve adopt") {
+			t.Errorf("got %q, %v", report.Problems, err)
+		}
+	})
+}
+
 func TestTheManifestThatIdentifiesTheStoreIsChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, bucket := t.Context(), simstore.NewMemory()

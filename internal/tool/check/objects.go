@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/history"
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -165,6 +166,14 @@ func (c *checker) checkFirstManifest(ctx context.Context) error {
 	}
 	_, err := manifest.Read(ctx, c.env.Store, c.report.DB, 1)
 	return err
+}
+
+// checkAddress reads what every node needs to start.
+func (c *checker) checkAddress(ctx context.Context) error {
+	if c.edition != nil {
+		return nil
+	}
+	return address.Check(ctx, c.env.Store)
 }
 
 func (p *part) checkPack(ctx context.Context, o object) error {

@@ -59,8 +59,8 @@ func (p printer) reservation(object []byte) error {
 }
 
 func (p printer) addresses(object []byte) error {
-	addresses, err := address.Decode(object)
-	for _, at := range addresses {
+	record, err := address.Decode(object)
+	for _, at := range record.Addresses {
 		p.line("the store may be served at %q", at)
 	}
 	return err

@@ -9,7 +9,7 @@ import (
 func TestKnownBugACopyAtTheSameAddressAcknowledgesNoCommit(t *testing.T) {
 	r := newRig(t, nil)
 	mend := r.silence()
-	r.edit = func(cfg *server.Config) { cfg.Bucket = r.backup() }
+	r.edit = func(cfg *server.Config) { cfg.Bucket = r.backupOfTheSilent() }
 	if r.start("restored", "secret") != nil {
 		return
 	}
