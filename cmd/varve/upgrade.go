@@ -81,7 +81,9 @@ func (r upgradeReport) affected() (count int) {
 	return count
 }
 
-func (r upgradeReport) affectsAnything() bool { return r.affected()+len(r.Refused)+len(r.corrupt()) > 0 }
+func (r upgradeReport) affectsAnything() bool {
+	return r.affected()+len(r.Refused)+len(r.corrupt()) > 0
+}
 
 func (r upgradeReport) corrupt() (lines []string) {
 	for _, d := range r.Databases {
