@@ -376,6 +376,23 @@ func TestAnInterruptedChangeOfDatabasesOrAccountsDoesNotClaimToBeUndone(t *testi
 	}
 }
 
+// Error 1317 would tell the client that its transaction is still open.
+func TestKillQueryDoesNotFailARollback(t *testing.T) {
+	withSlowLog(t, func(l *slowLog) {
+		s, other := l.connect("use d", "set varve_durable_reads = 0", "begin"), l.connect()
+		l.start(l.connect("use d"), "update t set n = 1 where id = 1")
+		l.must(s, "select n from t where id = 1 for update")
+		reply := l.start(s, "rollback")
+		if len(reply) > 0 {
+			l.Fatal("it did not wait for what it had read")
+		}
+		l.must(other, fmt.Sprint("kill query ", s.ID()))
+		if got := <-reply; got != "ok 0" {
+			l.Errorf("got %s", got)
+		}
+	})
+}
+
 // Saved one after another, these counters would take longer than a close may wait.
 func TestManyCountersAreSavedBeforeACleanClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

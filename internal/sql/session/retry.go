@@ -264,12 +264,13 @@ func (r *retrier) commitImplicitly(ctx context.Context) error {
 }
 
 // rollback ends the transaction, and returns nil once what it read is known to be true. It may have read a write that did not commit.
+// Like a commit it is not interrupted, since 1317 would say that the transaction is still open.
 func (r *retrier) rollback(ctx context.Context) error {
 	defer r.tx.abort()
 	if r.tx.main == nil {
 		return nil
 	}
-	return r.retry(ctx, &retryPoint{savedState: r.tx.save(), scope: ofStatement}, nil, func() error { return r.tx.main.Rollback(ctx) })
+	return r.retry(ctx, &retryPoint{savedState: r.tx.save(), scope: ofStatement}, nil, func() error { return r.tx.main.Rollback(r.process.Context()) })
 }
 
 // movedTo returns where a database is, if err says that it is elsewhere.
