@@ -7,3 +7,11 @@ Only a run that followed remembered which databases it had seen. Each run now as
 Two more things were needed. The collector purged a dropped database in spite of its pin, so it now waits while the pin lacks a commit. And a tenant whose backup has been deleted by hand must not be copied again: it is known by having been entered under its name, with no first round under way.
 
 Tests: `tenant/lifecycle` TestRecoveriesMatchAModel, TestADroppedDatabaseAwaitsItsLastRoundBeyondItsRetention and TestATenantThatWasErasedFromABackupIsNotCopiedAgain.
+
+## A last round that gave a name to the wrong database
+
+An independent tester replaced a database twice between two runs, before `varve upgrade`. The middle one had been backed up under another name. `varve recover` then gave it, and not its successor, with status 0.
+
+- **Cause.** Before the upgrade, a backup knows only the order in which databases were entered under a name. The last round entered the replaced database after its successor. Only databases that had no backup at all were kept from that.
+- **Fix.** Until the upgrade, no round enters a dropped database under a name that has passed to another. A run reports it, and the first run after the upgrade makes the round.
+- **Test.** `TestABackupOfRelease030EntersNoDatabaseAfterItsSuccessor`.

@@ -36,6 +36,9 @@ func (s *Manager) Backup(ctx context.Context, r BackupRequest) (backup.Result, e
 	if err == nil && request.Dropped {
 		err = s.checkNotErased(ctx, store, source)
 	}
+	if err == nil && request.Dropped {
+		err = s.checkEnteredInOrder(ctx, store, source)
+	}
 	if err != nil {
 		return backup.Result{}, err
 	}

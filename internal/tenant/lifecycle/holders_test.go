@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // another returns a second cluster, which reaches the same backups.
@@ -224,5 +225,35 @@ func TestAGapInItsNamesDoesNotMakeALeftOverTheLastHolder(t *testing.T) {
 		}
 		east.backUp("shop", false)
 		west.refused(second(west.Recover(west.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: backup.End})), backup.ErrRefused)
+	})
+}
+
+func TestABackupOfRelease030EntersNoDatabaseAfterItsSuccessor(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		replaced := r.create("next").ID().String()
+		r.runBackup("", "", toTheEnd)
+		r.must(r.Rename(r.ctx, "next", "", "shop", true))
+		r.say("shop", "second")
+		handovers["replace"](r)
+		r.say("shop", "third")
+		later()
+		r.backUp("shop", false)
+		later()
+		request := lifecycle.BackupRequest{Database: replaced}
+		if obstacle, err := r.LastRound(r.ctx, request, later()); obstacle == "" || err != nil {
+			r.t.Errorf("its last round gave %q, %v", obstacle, err)
+		}
+		r.refused(second(r.Backup(r.ctx, request)), version.ErrNotFinalised)
+		recovers := func(name, as, word string) {
+			r.must(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: name, As: as, At: backup.End})))
+			r.says(as, word)
+		}
+		recovers("shop", "before", "third")
+
+		r.must(r.System.Apply(r.ctx, system.Change{Finalise: version.Release040}))
+		r.runBackup("", "shop", toTheEnd)
+		recovers("shop", "after", "third")
+		recovers(replaced, "replaced", "second")
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -62,7 +63,7 @@ func (s *Manager) LastRound(ctx context.Context, r BackupRequest, until base.Tim
 	switch err := s.lastRound(ctx, r, until); {
 	case errors.Is(err, errErased):
 		return "", nil
-	case base.IsCorruption(err), errors.Is(err, db.ErrRecovering):
+	case base.IsCorruption(err), errors.Is(err, db.ErrRecovering), errors.Is(err, version.ErrNotFinalised):
 		return err.Error(), nil
 	default:
 		return "", err
@@ -82,7 +83,7 @@ func (s *Manager) lastRound(ctx context.Context, r BackupRequest, until base.Tim
 	if err != nil || m.Periods.Until() >= until && !s.mayOverclaim(ctx, m, until) {
 		return err
 	} else if m.Latest == nil && !keepsHistoryOfNames(s.System.Last()) {
-		return nil // it would be entered after its successor, and so be taken for the name's last holder
+		return nil // see checkEnteredInOrder
 	}
 	stored, err := manifest.Newest(ctx, s.Env.StoreFor(source.ID), source.ID)
 	if err != nil || stored.Origin != nil { // without which it may not even open
@@ -103,6 +104,31 @@ func (s *Manager) mayOverclaim(ctx context.Context, m *backup.Manifest, until ba
 	}
 	stored, err := manifest.Newest(ctx, s.Env.StoreFor(m.Latest.DB), m.Latest.DB)
 	return err != nil || !stored.Released() || stored.Archived.Seq > copied.Seq
+}
+
+// checkEnteredInOrder refuses to enter a dropped database under a name that has passed to another. With no
+// backup.Naming, whichever is entered last is taken for the name's last holder.
+func (s *Manager) checkEnteredInOrder(ctx context.Context, store *backup.Store, d system.Database) error {
+	state := s.System.Last()
+	holders := state.Holders(d.Name)
+	if keepsHistoryOfNames(state) || len(holders) == 0 || holders[len(holders)-1].ID == d.ID {
+		return nil
+	}
+	m, err := store.Recent(ctx, d.ID)
+	if err != nil || m.Name == d.Name {
+		return err
+	}
+	if m.Latest == nil { // it may have a store to itself
+		var rival bool
+		err = store.WhileAnswering(ctx, func(ctx context.Context) (err error) {
+			rival, err = store.HasRivalSince(ctx, backup.Entry(d), beforeAll)
+			return err
+		})
+		if !rival {
+			return err
+		}
+	}
+	return state.ClusterVersion().Require(version.Release040, "A backup of a database whose name has passed to another")
 }
 
 var errErased = fmt.Errorf("%w: it has been dropped, and erased from this backup", ErrNotFound)
