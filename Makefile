@@ -12,7 +12,7 @@ AZURITE := bin/azurite/node_modules/.bin/azurite-blob
 STORES := bin/versitygw bin/minio/bin/minio bin/fake-gcs-server $(AZURITE)
 
 .PHONY: promises-gcs promises-azure long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional verify-replicas race-leases race-others surveys
-.PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck known-bugs slow
+.PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck promisecheck-overload known-bugs slow
 
 build:
 	go build -tags $(TAGS) -o bin/varve ./cmd/varve
@@ -128,6 +128,10 @@ drills: build
 # The promises again, by a checker that shares no code with Varve: see test/promisecheck/README.md. It needs Linux and four cores.
 promisecheck: build
 	VARVE=$(CURDIR)/bin/varve go run ./test/promisecheck -excuse-provisional -duration $(DURATION) $(if $(SEED),-seed $(SEED)) $(FLAGS)
+
+# A seed under which an overloaded node once stopped answering.
+promisecheck-overload:
+	$(MAKE) promisecheck SEED=9152707 DURATION=70s FLAGS='-overload 4000 -faults none,kill,pause,move -tenants 4 -weather 0'
 
 # The reproductions of the README's known issues, each of which must fail. Needs python3-pymysql and mariadb-client.
 # Most of them start a cluster, so each is given four cores.
