@@ -37,7 +37,7 @@ func (s *Session) PresumesLossHeard() (presumes bool) {
 
 // SentEarly says that the client sent its next command before the last reply had reached it. It takes what PresumesLossHeard said of that reply.
 func (s *Session) SentEarly(behindLoss bool) {
-	s.held.early, s.opener.unheard = true, true
+	s.held.early, s.opener.unheard, s.setup.unheard = true, true, s.setup.unheard || s.setup.fresh
 	if behindLoss {
 		s.tx.mode = txnmode.Lost
 		s.router.noteLocalChange()

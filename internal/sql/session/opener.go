@@ -26,8 +26,10 @@ type failedOpener struct {
 	unheard bool // the next command was sent before the error had reached the client
 }
 
-// OpenerFailed reports whether it matters, for that reason, if the client has heard its last error.
-func (s *Session) OpenerFailed() bool { return s.opener.opening != parse.OpensNothing }
+// OpenerFailed reports whether it matters, for that reason or for that of setup.go, if the client has heard its last error.
+func (s *Session) OpenerFailed() bool {
+	return s.opener.opening != parse.OpensNothing || s.setup.fresh
+}
 
 // NoteFailure follows each command that has failed. It takes the statement that failed, if that was parsed, and all the text that has not been.
 func (s *Session) NoteFailure(st *parse.Statement, unparsed string, err error) {
@@ -55,7 +57,12 @@ func (s *Session) NoteFailure(st *parse.Statement, unparsed string, err error) {
 // isMistake reports whether MySQL too would have refused a statement, which is nil if it did not parse.
 func isMistake(st *parse.Statement, err error) bool {
 	bounds := st != nil && st.Kind == parse.Control && st.Is(parse.UsesRows)
-	return !bounds && !sqlerr.EndsTransaction(err) && !isTransient(err) && !sqlerr.DatabaseBusy.Is(err) && !sqlerr.Unsupported.Is(err)
+	return !bounds && !mayPass(err) && !sqlerr.Unsupported.Is(err)
+}
+
+// mayPass reports whether the same statement may succeed another time.
+func mayPass(err error) bool {
+	return sqlerr.EndsTransaction(err) || isTransient(err) || sqlerr.DatabaseBusy.Is(err)
 }
 
 func setsAutocommit(st *parse.Statement) bool {
@@ -65,6 +72,9 @@ func setsAutocommit(st *parse.Statement) bool {
 
 // runBehindOpener runs a request, unless it would commit alone only because an opener has failed.
 func (s *Session) runBehindOpener(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+	if err := s.refuseBehindSetup(req); err != nil {
+		return nil, err
+	}
 	if s.opener.excused && !s.opener.unheard {
 		s.opener = failedOpener{}
 	}

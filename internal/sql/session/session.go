@@ -103,6 +103,7 @@ type Session struct {
 	router   router
 	loss     loss // what ended the transaction, if its mode is a failed one
 	opener   failedOpener
+	setup    failedSetup
 	underway workUnderway
 	held     heldReplies
 
@@ -285,6 +286,9 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	}
 	if err != nil && !goesOn(err) {
 		s.noteError(err)
+	}
+	if !s.process.Forwarded && !req.Describe {
+		s.noteSetup(s.prepared.named(sent), err)
 	}
 	return result, err
 }

@@ -1,0 +1,59 @@
+package session
+
+import (
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// In MySQL no fault can fail a USE or a SET and keep the connection, so clients send more behind them, and "mysql --force" goes on.
+// That would run in the wrong database, or without its settings or its lock. Such a client is disconnected instead.
+
+// failedSetup is a statement that was to prepare the session for later ones, and that a fault has failed.
+type failedSetup struct {
+	cause *mysql.SQLError
+	// misplaced says that it was a USE. Until another succeeds, even a client that has heard of it may not write.
+	misplaced bool
+	fresh     bool // no statement has come since
+	unheard   bool // the next command was sent before the error had reached the client
+}
+
+// noteSetup follows each statement on the client's own node.
+func (s *Session) noteSetup(st *parse.Statement, err error) {
+	use, _ := st.AST.(*sqlparser.Use)
+	if err == nil && use != nil {
+		s.setup = failedSetup{}
+	}
+	if err == nil || !mayPass(err) {
+		return
+	}
+	misplaced := use != nil && !system.SameName(use.DBName.String(), s.GetCurrentDatabase())
+	if misplaced || setsUp(st) && !s.tx.mode.Failed() { // or else the rest of its transaction is refused anyway
+		s.setup = failedSetup{sqlerr.Translate(err), misplaced || s.setup.misplaced, true, s.conn.Pipelines != nil && s.conn.Pipelines()}
+	}
+}
+
+func setsUp(st *parse.Statement) bool {
+	switch ast := st.AST.(type) {
+	case *sqlparser.Set, *sqlparser.LockTables:
+		return !setsAutocommit(st) // which is an opener
+	case sqlparser.SelectStatement:
+		return ast.GetInto() != nil || st.Is(parse.UsesNamedLocks)
+	}
+	return st.Is(parse.UsesNamedLocks)
+}
+
+// refuseBehindSetup returns an error if it has ended the session.
+func (s *Session) refuseBehindSetup(req *request) error {
+	failed := s.setup
+	s.setup.fresh = false
+	if failed.unheard || failed.misplaced && !req.Describe && s.prepared.named(req.Statement).Is(parse.Writes|parse.Calls) {
+		s.released = true
+		return sqlerr.NotCommitted.New("Not run, and the connection is closed: a command that was to prepare for this one had failed (error %d: %s)",
+			failed.cause.Num, failed.cause.Message)
+	}
+	return nil
+}

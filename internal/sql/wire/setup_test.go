@@ -1,0 +1,46 @@
+package wire_test
+
+import (
+	"testing"
+
+	"github.com/varvedb/varve/internal/lab/simstore"
+)
+
+func TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed(t *testing.T) {
+	r, observer := newOpenerRig(t)
+	for _, setup := range []string{"set @x = interrupted()", "do get_lock('a', interrupted())", "select interrupted() into @x"} {
+		r.dialRaw().expectAhead("1317 50001", setup, strayInsert)
+		observer.expect("empty", "select * from t")
+
+		heard := r.dialRaw()
+		heard.expectAhead("1317", setup)
+		heard.expectAhead("ok", "delete from t")
+		heard.expectAhead("ok ok", "delete from t", "delete from t")
+	}
+	r.dialRaw().expectAhead("1298 1049 ok", "set time_zone = 'nonsense'", "use absent", strayInsert) // as in MySQL
+}
+
+func TestNothingIsWrittenBehindAUseThatAFaultHasFailed(t *testing.T) {
+	r, observer := newOpenerRig(t)
+	ahead, forced, careful := r.dialRaw(), r.dialRaw(), r.dialRaw()
+	for _, c := range []*rawClient{ahead, forced, careful} {
+		c.expectAhead("ok", "set varve_store_timeout = 1")
+	}
+	r.store.SetFaults(simstore.Faults{Outage: simstore.Refuse})
+	for observer.must("set varve_store_timeout = 1"); observer.run("use absent") == "error 1049"; { // until the lease has run out
+	}
+	ahead.expectAhead("50004 50001", "use absent", "select 1")
+	forced.expectAhead("50004", "use absent")
+	careful.expectAhead("50004", "use absent")
+	r.store.SetFaults(simstore.Faults{})
+
+	observer = r.dial("root@/d").must(strayInsert)
+	forced.expectAhead("[1] [1]", "select 1", "select count(*) from t")
+	forced.expectAhead("50001", "drop table t")
+	careful.expectAhead("ok ok ok", "set varve_store_timeout = 30", "use d", strayInsert)
+	observer.expect("(2)", "select count(*) from t")
+}
+
+func TestForwardedSetupsThatHaveFailed(t *testing.T) {
+	TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed(t)
+}

@@ -1,0 +1,11 @@
+# A write behind a failed `USE` went to the wrong database
+
+- **Found by** an independent tester, with Node's MariaDB driver and `mysql --force`.
+- **How it showed.** The store was out for 35 s. `USE b` got 50004, and the `INSERT` that was sent behind it committed in `a`. A forced load dropped one tenant's table, and put another's in its place.
+- **Cause.** A failed `USE` left the session where it was, as in MySQL. But there no fault can fail one. Release 0.3.0 had the hole after 30 s of outage; witnesses opened it from the first second, on a lone node.
+  The rule that nothing runs behind a failed opener covered only what opens a transaction.
+- **Fix.** It now covers what prepares a session: `USE`, `SET`, `SELECT ... INTO`, `LOCK TABLES` and named locks. If a fault fails one, a command that was sent ahead is refused, and the connection is closed.
+  After a `USE`, so is any write, until another `USE` succeeds. A mistake, such as an unknown name, leaves the session as in MySQL.
+- **Tests.** `TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed` and `TestNothingIsWrittenBehindAUseThatAFaultHasFailed`. The tester's script now finds every table as it was.
+- **Cost.** Such a client loses its connection.
+- **Not taken.** Leaving the session with no database would have left a pool with a connection that gives 1046 for ever.
