@@ -216,6 +216,7 @@ func TestAWithdrawnDoubtReachesALaterOwnerAndItsCopies(t *testing.T) {
 		s.ok(former.LeaveNotes(s.t.Context()))
 		s.wantAsOf(at, "during")
 		s.successor(branch).wantAsOf(at, "during")
+		synctest.Wait() // for the manifest: no read waits until a withdrawal is stored
 		if doubts := s.Manifest().Doubts; len(doubts) > 0 {
 			s.t.Errorf("the manifest still has %v", doubts)
 		}
