@@ -44,6 +44,11 @@ type offset struct{ least, most time.Duration }
 func (o offset) less(d time.Duration) offset { return offset{o.least - d, o.most - d} }
 func (o offset) reversed() offset            { return offset{-o.most, -o.least} }
 
+func (o offset) join(p offset) offset { return offset{min(o.least, p.least), max(o.most, p.most)} }
+
+// distance is the least error that o alleges, in either direction.
+func (o offset) distance() time.Duration { return max(o.least, -o.most, 0) }
+
 // fits reports whether a right clock explains o, if the witness may lag by so much.
 func (o offset) fits(lag time.Duration) bool { return o.least <= Tolerance && o.most >= -Tolerance-lag }
 
@@ -69,16 +74,38 @@ type charge struct {
 	slow, fast time.Duration
 	// spread holds the clock and every witness. A freeze can have lasted for all of it, if the dates lagged before.
 	spread offset
+	wild   wildDates // which belong to it, unless they leap back
 	// forward and back are how far the clock's time is now from the earliest and the latest that it has gone by.
 	forward, back time.Duration
 	moved         Instant // when the clock last changed its time, if it has: not all that it told can then be right
 	needsNTP      bool    // the dates lagged, so a freeze would bring them back too
 }
 
+// wildDates is a run of dates that are over MaxUnexplained from the clock.
+type wildDates struct {
+	spread offset
+	last   time.Duration // how far the last one was
+	at     Instant
+}
+
+func (ch *charge) widest() offset { return ch.spread.join(ch.wild.spread) }
+
+// endWildDates takes in a date that is not wild. If it has leapt back, the wild ones were wrong: a lesser doubt that
+// stays open must not keep them, any more than they would have left a doubt of their own.
+func (ch *charge) endWildDates(o offset, sent, now Instant) {
+	if sent < ch.wild.at {
+		return
+	}
+	if slewed := now.Sub(ch.wild.at) / slewDivisor; max(o.most, -o.least)+slewed > ch.wild.last/2 {
+		ch.spread = ch.widest()
+	}
+	ch.wild = wildDates{}
+}
+
 // within grows in steps, so that it seldom has to be stored again.
 func (ch *charge) within() time.Duration {
-	bound := time.Second
-	for bound < ch.spread.most-ch.spread.least+ch.forward+ch.back && bound > 0 {
+	bound, spread := time.Second, ch.widest()
+	for bound < spread.most-spread.least+ch.forward+ch.back && bound > 0 {
 		if bound < MaxUnexplained {
 			bound += min(bound, 4*time.Second)
 		} else {
@@ -142,6 +169,22 @@ func later(a, b reading) reading {
 
 // accuse takes in a witness that contradicts the clock.
 func (a *audit) accuse(o offset) {
+	a.allege(o)
+	a.open.spread = a.open.spread.join(o)
+}
+
+// accuseByDate is accuse for the date on a reply.
+func (a *audit) accuseByDate(o offset) {
+	if o.distance() <= MaxUnexplained {
+		a.accuse(o)
+		return
+	}
+	a.allege(o)
+	a.open.wild = wildDates{a.open.wild.spread.join(o), o.distance(), a.told.at}
+}
+
+// allege opens a doubt, or renews the open one.
+func (a *audit) allege(o offset) {
 	from, now := a.slow.against(o.least), a.told.at
 	if o.most < 0 {
 		from = a.fast.against(-o.most)
@@ -155,7 +198,7 @@ func (a *audit) accuse(o offset) {
 	ch := a.open
 	slewed := now.Sub(ch.last) / slewDivisor
 	ch.slow, ch.fast = restate(ch.slow, slewed, o), restate(ch.fast, slewed, o.reversed())
-	ch.last, ch.calm, ch.spread = now, 0, offset{min(ch.spread.least, o.least), max(ch.spread.most, o.most)}
+	ch.last, ch.calm = now, 0
 }
 
 // move takes in that the clock has changed its time.
@@ -276,8 +319,11 @@ func (c *Checked) hearLocked(reply estimate, sent Instant, machine reading, acce
 	}
 	o = o.less(c.lead.proved)
 	a.time(o, sent)
+	if a.open != nil && o.distance() <= MaxUnexplained {
+		a.open.endWildDates(o, sent, a.told.at)
+	}
 	if !o.fits(lag) {
-		a.accuse(offset{max(o.least, min(o.most, 0)-MaxError), min(o.most, max(o.least, 0)+MaxError)}) // the rest is its round trip
+		a.accuseByDate(offset{max(o.least, min(o.most, 0)-MaxError), min(o.most, max(o.least, 0)+MaxError)}) // the rest is its round trip
 		a.open.needsNTP = a.open.needsNTP || o.most < 0 && accepted && c.ntp.synchronised()
 		return
 	}
@@ -340,7 +386,7 @@ func Latest(c Clock) time.Time {
 		a, unlock := checked.review()
 		defer unlock()
 		if a.open != nil {
-			return c.Wall().Add(a.open.spread.most)
+			return c.Wall().Add(a.open.widest().most)
 		}
 	}
 	return c.Wall()

@@ -140,3 +140,49 @@ func TestDatesThatCreepBackWithdrawNoDoubt(t *testing.T) {
 		}
 	})
 }
+
+// The dates are half a second ahead throughout, so a doubt is open when some of them are a day out.
+func TestWildDatesThatLeapBackDoNotWidenAnOpenDoubt(t *testing.T) {
+	for _, wild := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+		for _, replies := range []int{1, 30} {
+			synctest.Test(t, func(t *testing.T) {
+				c := NewChecked(Runtime())
+				hear := func(ahead time.Duration, replies int) {
+					for range replies {
+						time.Sleep(130 * time.Millisecond)
+						c.Observe(time.Now().Add(ahead).Truncate(time.Second), c.Now())
+					}
+				}
+				hear(0, 20)
+				c.SurelyFreshFor()
+				hear(500*time.Millisecond, 20)
+				date, sent := time.Now(), c.Now()
+				hear(wild, replies)
+				c.Observe(date, sent) // which may be from before a freeze
+				if d := c.Doubts(); len(d) != 1 || d[0].Within < wild.Abs() || time.Until(Latest(c)) < wild {
+					t.Errorf("while the dates are %v out, the doubts are %v, and it may be %v", wild, d, Latest(c))
+				}
+				hear(500*time.Millisecond, 20)
+				if d := c.Doubts(); len(d) != 1 || d[0].Within > 2*MaxError || time.Until(Latest(c)) > MaxError {
+					t.Errorf("after %d dates that were %v out, the doubts are %v, and it may be %v", replies, wild, d, Latest(c))
+				}
+			})
+		}
+	}
+}
+
+// The machine was frozen for two minutes, and a time daemon mends its clock gradually.
+func TestWildDatesThatCreepBackStillWidenTheDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewChecked(Runtime())
+		c.Observe(time.Now(), c.Now())
+		c.SurelyFreshFor()
+		for behind := 2 * time.Minute; behind > 0; behind -= 50 * time.Millisecond {
+			time.Sleep(700 * time.Millisecond)
+			c.Observe(time.Now().Add(behind).Truncate(time.Second), c.Now())
+		}
+		if d := c.Doubts(); len(d) == 0 || d[0].Within < 2*time.Minute {
+			t.Errorf("the doubts are %v", d)
+		}
+	})
+}
