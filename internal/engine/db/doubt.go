@@ -260,6 +260,16 @@ func (d *DB) checkDoubts(ctx context.Context, r history.Route) error {
 	return checkRoute(ctx, d.log, r, doubts)
 }
 
+// DoubtAbout returns how far from its date a commit that this node has just made may have been made, or zero if no witness differs.
+func (d *DB) DoubtAbout(at base.Timestamp) (within time.Duration) {
+	for _, doubt := range d.stint().doubts(d.env.Store.Clock().Doubts()...) {
+		if doubt.Covers(at) {
+			within = max(within, doubt.Within)
+		}
+	}
+	return within
+}
+
 // DumpSkew is the difference between clocks that a dump outwaits before it takes its moment.
 const DumpSkew = 2 * clock.MaxError
 

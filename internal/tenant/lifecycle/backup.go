@@ -127,14 +127,14 @@ func namingOf(state *system.State, id base.DatabaseID) backup.Naming {
 		var from base.Timestamp
 		holders := state.Holders(name)
 		for i, h := range holders {
-			until := max(h.Until, h.Succeeded)
+			after, until := h.Passing()
 			if i == len(holders)-1 {
 				until = backup.End
 			}
 			if h.Database == (system.Database{Name: name, ID: id}) {
 				periods = append(periods, backup.Period{From: from, Until: until})
 			}
-			from = max(from, h.Succeeded+1) // none is recorded if a database has only got its own name back
+			from = max(from, after+1) // none is recorded if a database has only got its own name back
 		}
 		naming[name] = periods
 	}

@@ -131,7 +131,10 @@ func (s *Manager) collectSystem(ctx context.Context, w *target, p gc.Policy) (gc
 				horizon = min(horizon, t.Dropped)
 			}
 		}
-		return slices.DeleteFunc(state.Formers(), func(f system.Former) bool { return max(f.Until, f.Succeeded) >= horizon })
+		return slices.DeleteFunc(state.Formers(), func(f system.Former) bool {
+			_, until := f.Passing()
+			return until >= horizon
+		})
 	}
 	if err != nil || len(outlived(s.now())) == 0 {
 		return r, err
@@ -141,7 +144,8 @@ func (s *Manager) collectSystem(ctx context.Context, w *target, p gc.Policy) (gc
 	if forget := outlived(now); err == nil && len(forget) > 0 {
 		change := system.Change{Forget: forget}
 		for _, f := range forget {
-			change.Forgotten = max(change.Forgotten, f.Until, f.Succeeded)
+			_, until := f.Passing()
+			change.Forgotten = max(change.Forgotten, until)
 		}
 		err = s.System.Apply(ctx, change)
 	}

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,13 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/backup"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tenant/hosting"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -223,5 +230,47 @@ func TestAnIDNeverLeadsToADatabaseThatHasItForAName(t *testing.T) {
 		r.drop(id)
 		r.must(second(r.Undrop(r.ctx, id, "back")))
 		r.says("back", "shop")
+	})
+}
+
+func TestANameIsRefusedNearAHandoverThatWasDatedInDoubt(t *testing.T) {
+	handOverInDoubt(t, version.Latest, 5*time.Second)
+	handOverInDoubt(t, version.Latest, -5*time.Second)
+}
+
+// handOverInDoubt has a name pass while the store's dates say that the clock of the new holder's owner is wrong.
+func handOverInDoubt(t *testing.T, at version.Cluster, wrongBy time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		dates, vault := clock.NewFaulty(clock.Runtime()), simstore.NewMemory()
+		cfg := dbtest.NewEnv(t, simstore.NewMemory()).EnvConfig
+		store := objstore.NewClient(simstore.Dated{Bucket: simstore.NewMemory(), Now: dates.Wall}, objstore.Config{Clock: clock.Runtime()})
+		open := func(context.Context, string) (objstore.Bucket, error) { return vault, nil }
+		r := newRig(t, db.NewEnv(db.EnvConfig{Store: store, Cache: cfg.Cache, OpenStore: open}), db.Options{}, time.Hour)
+		r.Grants = func(*system.State, string) []string { return nil }
+		r.beginAt(at)
+		old := r.create("shop").ID()
+		r.create("next")
+		r.say("shop", "before")
+		r.must(r.Rename(r.ctx, "shop", "", "old", false))
+		time.Sleep(10 * time.Minute) // so that the old holder has no commit in doubt
+		r.say("next", "ready")
+		time.Sleep(time.Second)
+		synctest.Wait()
+		time.Sleep(time.Millisecond) // or a reply of this very instant might vouch for the clock
+		dates.Set(-wrongBy, 0)
+		r.must(r.Rename(r.ctx, "next", "", "shop", false))
+		dated := r.state().Holders("shop")[0].Succeeded
+		time.Sleep(time.Minute)
+		r.backUp("old", false)
+		r.backUp("shop", false)
+
+		between := base.TimestampOf(dated.Time().Add(-wrongBy / 2))
+		if _, err := r.Restore(r.ctx, "shop", between, "by name"); !errors.As(err, new(*system.AmbiguousError)) {
+			t.Errorf("a restore to between the two clocks' times of the handover gave %v", err)
+		}
+		r.refused(second(r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "by name", At: between})), backup.ErrRefused)
+		r.said(old.String(), between, "before")
+		r.said("shop", dated-30e6, "before")
+		r.said("shop", dated+30e6, "ready")
 	})
 }

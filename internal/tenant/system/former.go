@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 )
 
 // Former records that a database once had a name, so that the name and a commit
@@ -23,6 +25,14 @@ type Former struct {
 	Until base.Timestamp `json:"until"`
 	// Succeeded is before every commit that the next holder made under the name.
 	Succeeded base.Timestamp `json:"succeeded,omitempty"`
+	// Doubt is how far Succeeded may be from the true time. It needs version.Release040.
+	Doubt time.Duration `json:"doubt,omitempty"`
+}
+
+// Passing returns the times at which the name may have stood for this database as well as for the next: those after one, and up to the other.
+func (f Former) Passing() (after, until base.Timestamp) {
+	doubt := base.Timestamp(f.Doubt.Microseconds())
+	return f.Succeeded - doubt, max(f.Until, f.Succeeded+doubt)
 }
 
 // formersOf returns the earlier holders of a name, oldest first.
@@ -112,12 +122,15 @@ func (s *State) Holder(name string, at base.Timestamp) (Database, error) {
 		return Database{}, nil
 	}
 	i := len(holders) - 1
-	for i > 0 && at <= holders[i-1].Succeeded {
-		i--
+	for ; i > 0; i-- {
+		if after, _ := holders[i-1].Passing(); at > after {
+			break
+		}
 	}
 	var old []Database
 	for _, earlier := range holders[:i] {
-		if at <= earlier.Until && earlier.ID != holders[i].ID && s.restorable(earlier.ID) && !slices.Contains(old, earlier.Database) {
+		_, until := earlier.Passing()
+		if at <= until && earlier.ID != holders[i].ID && (s.restorable(earlier.ID) || earlier.Doubt != 0) && !slices.Contains(old, earlier.Database) {
 			old = append(old, earlier.Database)
 		}
 	}
@@ -162,6 +175,9 @@ func (c *Cache) recordFormers(ctx context.Context, state *State, change *Change)
 			return nil, fmt.Errorf("%w: dating the new holder of the name %q: %v", base.ErrNotCommitted, d.Name, err)
 		}
 		last.Succeeded = barrier.Next
+		if state.Active(version.Release040) {
+			last.Doubt = barrier.Doubt
+		}
 		change.Record = append(change.Record, last)
 		if last.Until > last.Succeeded && state.restorable(last.ID) {
 			overlapping, change.Await = append(overlapping, last), true
