@@ -7,4 +7,4 @@ For about a second the node dated commits early again, and acknowledged them wit
   [a late reply](one-wrong-server-held-up-commits.md) or a gap of 10 s, and the count did not.
 - **Fix.** While commits are held, the count starts again with such a run. It has since become [a count of different dates](a-second-freeze-ended-the-hold-on-commits.md), which a silence leaves alone.
 - **Cost.** Dates that are ahead and agree with nothing can hold commits for 3 s more after each such break.
-- **Tests.** `TestASilentStoreDoesNotWearOutADoubt` and `TestALateReplyAndASilenceLetNoEarlyCommitPass`.
+- **Tests.** `TestASilentStoreDoesNotWearOutADoubt` and `TestALateReplyAndASilenceLeaveEarlyCommitsInDoubt`.

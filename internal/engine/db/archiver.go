@@ -18,6 +18,8 @@ const (
 	mergeBytes = 16 << 20
 	// mergeSlots is how many slots of mere lease renewals are worth a manifest.
 	mergeSlots = 1000
+	// catchUpEvery spaces out the merges that late segments bring forward, since the store may be throttling.
+	catchUpEvery = time.Minute
 )
 
 // archiver merges a database's durable log into archives, and deletes the slots that this leaves behind.
@@ -31,6 +33,7 @@ type archiver struct {
 	urgent    signal                      // a merge is wanted now
 	releasing atomic.Bool                 // Close is about to write the last manifest
 	last      atomic.Pointer[[]wal.Group] // what it archived for that
+	caughtUp  time.Time                   // when late segments last brought a merge forward; only run uses it
 
 	mu sync.Mutex
 	// spills are the archived groups whose bodies are blobs, until a checkpoint
@@ -86,6 +89,9 @@ func (a *archiver) awaitWork() bool {
 				due = time.After(a.opts.MergeEvery)
 			}
 			if u := a.writer.Unmerged(); u.Bytes() >= mergeBytes {
+				return true
+			} else if u.CaughtUp && time.Since(a.caughtUp) >= catchUpEvery { // a successor would doubt their dates
+				a.caughtUp = time.Now()
 				return true
 			} else if u.Unclosed && quiet == nil {
 				quiet = time.After(wal.CloseAfter)

@@ -178,7 +178,7 @@ func TestAnEarlyCommitIsAcknowledgedOnlyIfItsDoubtIsStored(t *testing.T) {
 }
 
 // The late reply breaks the run of those that show the freeze, and the next one is some seconds in coming.
-func TestALateReplyAndASilenceLetNoEarlyCommitPass(t *testing.T) {
+func TestALateReplyAndASilenceLeaveEarlyCommitsInDoubt(t *testing.T) {
 	withClocks(t, func(s timed) {
 		s.write("before")
 		checked := s.env.Store.Clock()
@@ -482,7 +482,7 @@ func TestOldDoubtsAreStillRead(t *testing.T) {
 }
 
 // The replies after the second freeze disagree with those after the first, and so begin a new run.
-func TestASecondFreezeDuringTheHoldLetsNoEarlyCommitPass(t *testing.T) {
+func TestASecondFreezeLeavesEarlyCommitsInDoubt(t *testing.T) {
 	withClocks(t, func(s timed) {
 		s.write("before")
 		checked := s.env.Store.Clock()

@@ -21,11 +21,16 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-// commitTrulyOrInDoubt wants a commit to succeed. If it is dated before the true time, the manifest must already say so.
+// commitTrulyOrInDoubt wants a commit to succeed. If it is dated before the true time, it must have
+// the machine's time, and so be no earlier than the freeze explains. The manifest must already say so.
 func (s timed) commitTrulyOrInDoubt(truth time.Time) {
 	s.t.Helper()
+	began := s.machine.Wall()
 	commit, err := s.Commit(s.t.Context(), kv.Batch{})
 	s.ok(err)
+	if at := commit.Time.Time(); at.Before(began.Truncate(time.Microsecond)) || at.After(truth.Add(s.machine.Wall().Sub(began)+time.Millisecond)) {
+		s.t.Fatalf("a commit at %v, when the machine's clock said %v, is dated %v", truth, began, commit.Time)
+	}
 	early := truth.Sub(commit.Time.Time())
 	admits := func(d manifest.Doubt) bool {
 		return d.Covers(commit.Time) && d.Covers(base.TimestampOf(truth)) && d.Within >= early
@@ -58,6 +63,19 @@ func TestASegmentThatLandedLongAfterItsDateLeavesADoubt(t *testing.T) {
 			s.wantAsOf(commit.Time, "thawed")
 			s.wantAsOf(doubt.Until, "thawed")
 		}
+	})
+}
+
+// Every clock is right. The late segment would not have been archived for some seconds yet.
+func TestACrashSoonAfterAnOutageLeavesNoDoubt(t *testing.T) {
+	withSlowStore(t, 1, func(s timed, store *simstore.Store) {
+		time.Sleep(time.Second)
+		store.SetFaults(simstore.Faults{Outage: simstore.Refuse})
+		time.AfterFunc(3*time.Second, func() { store.SetFaults(simstore.Faults{}) })
+		at := s.write("late")
+		s.writeFor(2 * time.Second)
+		s.Abort()
+		s.successor(s.ID()).wantAsOf(at+1, "late")
 	})
 }
 

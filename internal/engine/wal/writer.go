@@ -92,6 +92,7 @@ type Writer struct {
 	queue    []*Entry // appended, but not yet in a group
 	carried  []Group  // not yet durable
 	unmerged []Group  // durable, but not yet archived
+	lastLate base.Seq // the last record that took over LateLanding to become durable
 	// waitSets cover the records that are not yet durable, in order. The last one
 	// covers the queue.
 	waitSets []*waitSet
@@ -405,6 +406,9 @@ func (w *Writer) publish(last base.Seq, ownSlot base.Slot) {
 		close(w.waitSets[0].durable)
 		wait := time.Since(w.waitSets[0].began)
 		w.dates.noteWait(wait)
+		if wait > LateLanding {
+			w.lastLate = w.waitSets[0].through
+		}
 		w.usage.Wait += (wait - w.usage.Wait) / 8
 		if end := w.waitSets[0].endBrief; end != nil {
 			end()
@@ -426,6 +430,8 @@ type Unmerged struct {
 	Finished []Stay
 	// Unclosed says that the last of Groups is in a log that the writer has left, and so may get no closing segment.
 	Unclosed bool
+	// CaughtUp says that some of Groups were slow to land, and that a later one was not.
+	CaughtUp bool
 }
 
 // Bytes returns the size of the archive.
@@ -436,6 +442,7 @@ func (w *Writer) Unmerged() Unmerged {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	u := Unmerged{Groups: slices.Clip(w.unmerged), Floor: w.won}
+	u.CaughtUp = len(u.Groups) > 0 && u.Groups[0].First <= w.lastLate && w.lastLate < w.Durable()
 	for _, s := range w.left {
 		// A segment may land late in the old log, where a standby can read it. So the stay
 		// is listed until all that was sent there is archived, acknowledged or not.
