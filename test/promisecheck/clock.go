@@ -47,11 +47,15 @@ func (v *verdict) fairlyRefusesThePast(e *Entry, s Step) bool {
 
 var doubted = regexp.MustCompile(`commit times around (\S+) are in doubt.*? or exactly (\S+) for`)
 
-// fairlyDoubted says whether a reply refuses a moment at which a fault may have held a segment up, and then ended
+// harmlessToDates are the faults that, in fair weather, neither hold a segment up nor take a database from its owner by force.
+var harmlessToDates = []string{"none", "cut-etcd", "old-etcd", "bad-disk", "move", "drain"}
+
+// fairlyDoubted says whether a reply refuses a moment at which a fault may have held a segment up, or ended
 // its owner. Segments wait 10 s to be archived. A commit's own time is never in doubt.
 func (v *verdict) fairlyDoubted(reply string) bool {
 	times := doubted.FindStringSubmatch(reply)
 	return times != nil && times[1] != times[2] && slices.ContainsFunc(v.faults, func(f *Entry) bool {
-		return stamp(f.Start-12e6) <= times[1] && times[1] <= stamp(f.End+5e6)
+		harmless := f.Got == "" && slices.Contains(harmlessToDates, f.Kind)
+		return !harmless && stamp(f.Start-12e6) <= times[1] && times[1] <= stamp(f.End+5e6)
 	})
 }

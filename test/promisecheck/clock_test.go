@@ -46,3 +46,22 @@ func TestAJumpOfTheClockLeavesOnlyTimesOfDayUnjudged(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFaultThatCanDelayASegmentOrEndItsOwnerExcusesADoubt(t *testing.T) {
+	refusal := "commit times around " + stamp(21e6) + " are in doubt: use a time up to then, or exactly " + stamp(20e6) + " for the last commit"
+	for _, c := range []struct {
+		fault   Entry
+		excused bool
+	}{
+		{Entry{Kind: "kill", Start: 25e6, End: 30e6}, true},
+		{Entry{Kind: "kill", Start: 45e6, End: 50e6}, false},
+		{Entry{Kind: "none", Start: 20e6, End: 30e6}, false},
+		{Entry{Kind: "cut-etcd", Start: 20e6, End: 30e6}, false},
+		{Entry{Kind: "move", Start: 20e6, End: 30e6}, false},
+		{Entry{Kind: "move", Start: 20e6, End: 30e6, Got: storm}, true},
+	} {
+		if got := (&verdict{faults: []*Entry{&c.fault}}).fairlyDoubted(refusal); got != c.excused {
+			t.Errorf("after %s at %d, in the weather %q, excused is %v", c.fault.Kind, c.fault.Start, c.fault.Got, got)
+		}
+	}
+}

@@ -29,18 +29,26 @@ func (j *judge) slack(op *record.Op) time.Duration {
 	return rightClockSlack
 }
 
+// harmlessToDates are the faults that, in fair weather, neither hold a segment up nor take a database from its owner by force.
+var harmlessToDates = []string{"cut-clients", "cut-etcd", "lose-etcd", "bad-disk", "finalise"}
+
 // metDoubt is true of a restore that was refused for a moment which a fault can have put in doubt. A wrong clock
-// does so for as far as it was wrong, rounded up. Any other can hold a segment up, and end its owner.
+// does so for as far as it was wrong, rounded up. Most others can hold a segment up, or end its owner.
 func (j *judge) metDoubt(op *record.Op) bool {
 	moment, doubted := record.DoubtedMoment(op.Code, op.Error)
 	at := j.sinceBegan(moment)
-	return doubted && (!j.OneClock || slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+	var weather, fault, harm bool
+	for _, f := range j.Faults {
 		reach := 12 * time.Second // for which segments may have waited to be archived
 		if f.WrongClock {
 			reach = 130 * time.Second
 		}
-		return !f.Weather && at >= f.Start-reach && at <= f.End+reach
-	}))
+		if at >= f.Start-reach && at <= f.End+reach {
+			weather, fault = weather || f.Weather, fault || !f.Weather
+			harm = harm || !f.Weather && !slices.Contains(harmlessToDates, f.Name)
+		}
+	}
+	return doubted && (!j.OneClock || harm || fault && weather)
 }
 
 // sinceBegan puts a time of day on the record's scale.

@@ -223,6 +223,9 @@ var stories = []struct {
 	{"one is interrupted within it", interruptedAt(59, "the node is stopping"), []string{"documented errors"}},
 	{"or once the node has ended", interruptedAt(70, "the node is stopping"), []string{"documented errors"}},
 	{"or for no reason", interruptedAt(61, "interrupted"), []string{"documented errors"}},
+	{"a crash may leave a moment in doubt", doubtedAfter("kill", 25), nil},
+	{"but not one long before it", doubtedAfter("kill", 40), []string{"documented errors"}},
+	{"nor may a cut of the clients", doubtedAfter("cut-clients", 20), []string{"documented errors"}},
 	{"a corrupt page is reported while there is one", func(s *story) {
 		s.Faults = []Fault{{Start: seconds(1), End: seconds(9), Corrupt: true}}
 		s.op(2, 3, Refused).Code = 50007
@@ -316,5 +319,16 @@ func interruptedAt(second int, message string) func(*story) {
 		op := s.op(1, second, Refused)
 		op.Code, op.Error = 1317, message
 		s.write(second+1, second+2, OK, 1)
+	}
+}
+
+// doubtedAfter has a read of the past, as of 21 s, refused after a fault that began at some second.
+func doubtedAfter(fault string, start int) func(*story) {
+	return func(s *story) {
+		s.Began, s.OneClock, s.Faults = time.Unix(0, 0), true, []Fault{{Name: fault, Start: seconds(start), End: seconds(start + 5)}}
+		s.write(46, 47, OK, 1)
+		refused := s.op(50, 51, Refused)
+		refused.Code = 1210
+		refused.Error = "commit times around 1970-01-01T00:00:21.000000Z are in doubt: use a time up to then, or exactly 1970-01-01T00:00:20.000000Z for the last commit"
 	}
 }
