@@ -242,11 +242,11 @@ One wait is left. After an idle spell, dates that are over 2 s away hold commits
 |---|---|
 | A quiet node hears too few dates to see an error of under a second, and then ends or hands over. | Asking until the dates tick before each acknowledgement, which would add up to a second to a quiet node's commits. |
 | A process that ends while the store is slow leaves a needless doubt. | Nothing but a wrong answer after a freeze, which leaves the same objects. |
-| So does a crash within 10 s of a late segment, or a copy of a crashed node's segments. | Archiving at once after a late segment, and ignoring stamps from before an adoption. Neither was built. |
+| So does a crash before a late segment is archived, or a copy of a crashed node's segments. | A prompt segment now [brings the archive forward](bugs/a-crash-leaves-a-past-outage-in-doubt.md). Ignoring stamps from before an adoption could hide a freeze. |
 | A leap of over a minute stops commits, and after a shorter freeze they are dated early. | A third clock. With two, the node can only choose between these. |
 | A `file://` store raises no doubt when the clock is set. | Doubting both sides of the step. Without NTP nothing would ever end that doubt. |
 
-A node answers for its last 4,096 epochs. A rename that is made while the clock is in doubt is dated by that clock. No real time daemon, and no real store's dates, were tried.
+A node answers for its last 4,096 epochs. No real time daemon, and no real store's dates, were tried.
 
 ### Wrong guesses
 

@@ -99,23 +99,29 @@ func TestKnownBugABackupDisbelievesAClockThatStartsAhead(t *testing.T) {
 	})
 }
 
-// The segment is stamped late, as after an outage of writes, or by a copy of the bucket. Later commits are prompt.
+// Every clock is right. No later commit lands promptly, so nothing brings the archiving of the late one forward.
 func TestKnownBugALateSegmentBeforeACrashLeavesNoDoubt(t *testing.T) {
 	// Shows as: commit times ... are in doubt
-	withClocks(t, func(s timed) {
-		s.ok(s.Close(s.t.Context()))
-		stamps := clock.NewFaulty(clock.Runtime())
-		client := objstore.NewClient(simstore.Dated{Bucket: s.bucket, Now: time.Now, Stamp: stamps.Wall}, objstore.Config{Clock: s.machine})
-		s.env = db.NewEnv(db.EnvConfig{Store: client, Cache: s.env.Cache})
-		s.openAgain()
+	withSlowStore(t, 1, func(s timed, store *simstore.Store) {
 		time.Sleep(time.Second)
-		stamps.Set(3*time.Second, 0)
+		store.SetFaults(simstore.Faults{Outage: simstore.Refuse})
+		time.AfterFunc(3*time.Second, func() { store.SetFaults(simstore.Faults{}) })
 		at := s.write("late")
-		stamps.Set(0, 0)
-		time.Sleep(4 * time.Second)
-		s.writeFor(2 * time.Second)
+		time.Sleep(2 * time.Second)
 		s.Abort()
 		s.successor(s.ID()).wantAsOf(at+1, "late")
+	})
+}
+
+// Every commit time is right. The store's dates are ahead until the owner's process has ended, so it leaves no note.
+func TestKnownBugWrongDatesThatOutlastAnOwnerLeaveNoDoubt(t *testing.T) {
+	// Shows as: commit times ... are in doubt
+	withClocks(t, func(s timed) {
+		at := s.closeInDoubt()
+		s.store.Set(0, 0)
+		s = s.successor(s.ID())
+		time.Sleep(time.Minute)
+		s.wantAsOf(at+1_000_000, "during")
 	})
 }
 
