@@ -26,14 +26,22 @@ func (t *Txn) startBackdated() error {
 	if err != nil {
 		return err
 	}
-	seq, appended, known := t.m.lastAt(t.opts.Backdating.At)
-	if quiet := t.opts.Backdating.QuietSince; !known || !quiet.IsZero() && appended.After(quiet) || !snap.MoveBack(min(seq, snap.Seq())) {
+	if seq, known := t.m.stateAt(t.opts.Backdating); !known || !snap.MoveBack(min(seq, snap.Seq())) {
 		snap.Close()
 		return errSnapshotGone
 	}
 	snap.MakeLasting()
 	t.snap = snap
 	return nil
+}
+
+// stateAt returns the last commit of a Backdating's state, or zero if that is not known.
+func (m *Manager) stateAt(b Backdating) (_ base.Seq, known bool) {
+	seq, appended, known := m.lastAt(b.At)
+	if !known || !b.QuietSince.IsZero() && appended.After(b.QuietSince) {
+		return 0, false
+	}
+	return seq, true
 }
 
 // lastAt returns the end of the log at a time, and when the last commit before that was appended.

@@ -38,7 +38,7 @@ func (t *Txn) ExpectCurrentFromNow() error {
 		return ErrConflict
 	}
 	t.ExpectCurrent()
-	t.lag.floor, t.opts.Backdating = t.lag.due, Backdating{}
+	t.lag.floor, t.opts.Backdating, t.asked = t.lag.due, Backdating{}, askedSnapshot{}
 	return nil
 }
 

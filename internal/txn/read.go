@@ -43,6 +43,9 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 		return nil, err
 	}
 	t.noteShownKey(writes, key, access)
+	if t.asked.set {
+		t.noteAsked(writes, kv.Point(key), access)
+	}
 	t.scheduler.NoteLockedRead(key, value, access)
 	return value, nil
 }
@@ -320,6 +323,7 @@ func (t *Txn) start(ctx context.Context) error {
 		return err
 	}
 	t.m.awaitAppend()
+	t.keepToBackdating()
 	t.m.recent.join(&t.reads)
 	err := t.takeSnapshot()
 	if err != nil {

@@ -206,6 +206,9 @@ func (s *scan) record(step, span kv.Span) (current bool, err error) {
 		if t.reads.add(span) {
 			t.noteShownSpan(&s.writes, span, s.access, s.mayShowInvisible())
 			t.noteLaggingSpan(span, s.access.Unused)
+			if t.asked.set {
+				t.noteAsked(&s.writes, span, s.access)
+			}
 			return true, nil
 		}
 		if err := t.advance(); err != nil {

@@ -90,7 +90,7 @@ type Options struct {
 	ReadOnly bool
 	// Dated has a read-only transaction note the time of its snapshot: see Txn.Moment.
 	Dated bool
-	// Backdating is for a read-only transaction.
+	// Backdating is for a read-only transaction. Any other only compares its plain reads with that state: see asked.go.
 	Backdating Backdating
 	// OneShot says that no client's think time falls inside the transaction, as
 	// with an autocommit statement. It is a hint for scheduling.
@@ -221,6 +221,7 @@ type Txn struct {
 	outwaited bool     // its last wait for leaders timed out, and came after the last BeginStatement
 	shown     shownReads
 	lag       lag
+	asked     askedSnapshot
 	writes    writeSet
 	uploads   []*upload
 	private   *Changes // nil unless it is on a Private, and so has no Manager
@@ -360,7 +361,7 @@ func (t *Txn) forget() {
 		}
 	}
 	t.reads.reset()
-	t.kept, t.readSchema = shownReads{}, nil
+	t.kept, t.readSchema, t.asked.reads = shownReads{}, nil, shownReads{}
 	t.assumed, t.writes, t.shown = nil, writeSet{}, t.opts.shownReads()
 }
 

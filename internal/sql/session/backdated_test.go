@@ -113,3 +113,15 @@ func TestASnapshotOfNoDatabaseHasNoLaterCommitHoweverSlowTheLink(t *testing.T) {
 		})
 	}
 }
+
+func TestASnapshotOfNoDatabaseShowsNoLaterCommitOnceItHasWritten(t *testing.T) {
+	withSlowLog(t, func(l *slowLog) {
+		s := l.connect("start transaction with consistent snapshot")
+		time.Sleep(time.Microsecond)
+		l.connect("update d.capped set n = 1")
+		l.must(s, "update d.t set n = 1 where id = 1", "select n from d.t where id = 2")
+		if got := replyTo(s, "select n from d.capped"); got != "error 1213" {
+			l.Errorf("got %s", got)
+		}
+	})
+}

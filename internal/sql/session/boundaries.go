@@ -126,6 +126,9 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 	}
 	if err := b.takeSnapshot(ctx); err != nil {
 		b.tx.abort()
+		if b.run.depth == 0 {
+			b.run.inherited = &characteristics{&readOnly, level}
+		}
 		return err
 	}
 	return nil

@@ -3,6 +3,8 @@ package session
 import (
 	"fmt"
 
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -18,6 +20,10 @@ import (
 
 var errMissedCommit = fmt.Errorf("%w: it asked for READ COMMITTED or waited for a lock, but is serializable, so it cannot show a newer commit "+
 	"once one of its earlier answers has changed; end the transaction between polls, and take a lock before reading", txn.ErrConflict)
+
+// errLeftSnapshot is the opposite case.
+var errLeftSnapshot = fmt.Errorf("%w: it began WITH CONSISTENT SNAPSHOT and then locked or wrote, so it cannot show a row that has changed since; "+
+	"say READ ONLY, or begin it with BEGIN", txn.ErrConflict)
 
 // all yields the transaction on each database.
 func (tx *transaction) all(yield func(*dbTxn) bool) {
@@ -74,9 +80,23 @@ func (tx *txnManager) readTooEarly(granted txn.Guards) error {
 // checkCurrent returns a statement's outcome, or a conflict if a commit that it should have seen might have given another.
 func (tx *txnManager) checkCurrent(outcome error) error {
 	for t := range tx.all {
-		if t.MissedCommit() && (outcome == nil || !sqlerr.EndsTransaction(outcome) && !tx.saysNothing(outcome)) {
+		missed, left := t.MissedCommit(), !tx.run.enclosed && t.ShowedLaterCommit() && tx.readsSnapshot()
+		switch {
+		case !missed && !left, outcome != nil && (sqlerr.EndsTransaction(outcome) || tx.saysNothing(outcome)):
+		case missed:
 			return tx.run.fail(errMissedCommit)
+		default:
+			return tx.run.fail(errLeftSnapshot)
 		}
 	}
 	return outcome
+}
+
+// readsSnapshot is false for a write, which in MySQL too reads the newest rows, and for a replay, whose reply is compared with the first.
+func (tx *txnManager) readsSnapshot() bool {
+	switch tx.run.statement.AST.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
+		return false
+	}
+	return !tx.run.replaying
 }

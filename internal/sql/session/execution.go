@@ -37,6 +37,7 @@ type execution struct {
 
 	tookSnapshot bool // and its transaction has done nothing else
 	opening      opening
+	inherited    *characteristics // by a BEGIN from the transaction that it has ended, in case it must start over
 
 	standIns map[string]*storage.Database // by folded name
 	listed   map[*storage.Database]bool   // those on this node that it has read for information_schema

@@ -236,3 +236,15 @@ func TestWarningsBeyondThoseKeptAreCountedOnAnotherNode(t *testing.T) {
 		t.Errorf("@@warning_count is %s", count)
 	}
 }
+
+func TestASnapshotThatStartsOverOnTheOwnerInheritsReadOnly(t *testing.T) {
+	front, _, _ := forwardingEngine(t)
+	runnerOn(t, rootSession(t, front))("create database d", "use d", "create table t (id int)")
+	s := rootSession(t, front)
+	run := runnerOn(t, s)
+	run("use d", "start transaction read only", "start transaction with consistent snapshot")
+	if _, err := s.Query("insert into t values (1)"); err == nil || sqlerr.Translate(err).Num != 1792 {
+		t.Errorf("got %v", err)
+	}
+	run("commit", "insert into t values (1)")
+}

@@ -121,8 +121,11 @@ func (r *lastHolderRig) tryTransactions(lock lockKind, statement string, writes,
 				open = open || slices.Contains(before, "set autocommit = 0")
 				mayConflict := open && (earlier == readsTheRow || earlier == takesAnotherLock && strings.HasPrefix(lock.name, "named"))
 				want := "11"
-				if lock.name == "table" && slices.Contains(before, takesSnapshot) && keepsSnapshot && level == "REPEATABLE-READ" {
+				onSnapshot := lock.name == "table" && slices.Contains(before, takesSnapshot) && level == "REPEATABLE-READ"
+				if onSnapshot && keepsSnapshot {
 					want = "10"
+				} else if onSnapshot && writes && statement == "call p()" { // MySQL shows 10, which no transaction that has written can
+					want = "error 1213"
 				}
 				if got := r.behindHolder(lock, statement); got != want && (got != "error 1213" || !mayConflict) {
 					r.t.Errorf("after %q: got %s", before, got)

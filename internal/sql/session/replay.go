@@ -110,7 +110,20 @@ func (r *retrier) digestOf(out *output.Buffer, err error) output.Digest {
 	d.AddNumber(uint64(after.previous.rowCount))
 	d.AddNumber(uint64(after.previous.foundRows))
 	d.AddNumber(uint64(after.previous.insertID))
+	d.AddNumber(r.parsingRules())
 	return d
+}
+
+// parsingRules packs the settings under which the client's next statement is parsed. A replay does not parse it again.
+func (r *retrier) parsingRules() uint64 {
+	rules := uint64(r.vars.Collation())<<8 | uint64(r.vars.Encoding)<<2
+	if r.vars.Parser.AnsiQuotes {
+		rules |= 1
+	}
+	if r.vars.Parser.PipesAsConcat {
+		rules |= 2
+	}
+	return rules
 }
 
 // replay runs the logged statements in a transaction that has done nothing yet.

@@ -138,6 +138,8 @@ func (r *retrier) mustTell(from *retryPoint, conflict error) bool {
 		// Clients expect to hear of a deadlock between their own statements. A replay would queue behind the
 		// winner, whose client may well be waiting for this one to fail. After a restart, though, some locks are ours.
 		return true
+	case errors.Is(cause, errLeftSnapshot):
+		return true
 	case gaveWay && len(log.requests) > 0: // it has lost a FOR UPDATE lock, which it may be using as a mutex
 		return true
 	case r.locks.WouldWaitAgain(from.grants) && !r.mayBeginAnew(from) && !errors.Is(cause, errMissedCommit):
@@ -208,6 +210,8 @@ func (r *retrier) startOver(ctx context.Context, from *retryPoint, how rerun.Act
 	r.rewind(from)
 	if how == rerun.StartOver || !from.tx.mode.Open() { // or else SET TRANSACTION was for the one that has ended
 		tx.resume(from.tx)
+	} else if r.run.inherited != nil {
+		tx.next = *r.run.inherited
 	}
 	from.tx, from.bound, from.lastCommit = tx.bare(), false, tx.lastCommit
 	from.cutShort = from.cutShort || tx.lastOpened != nil && errors.Is(tx.lastOpened.Err(), base.ErrClosed)

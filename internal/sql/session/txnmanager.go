@@ -181,6 +181,9 @@ func (tx *txnManager) admit(action txnmode.Action) error {
 	case txnmode.Upgrade:
 		tx.mode = txnmode.Explicit
 		for t := range tx.all {
+			if t.keepsSnapshot {
+				t.KeepToSnapshot()
+			}
 			t.keepsSnapshot = false
 			if err := t.AllowWrites(tx.process.Context()); err != nil {
 				return err
