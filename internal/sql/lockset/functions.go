@@ -192,7 +192,7 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, args arguments) (an
 		undo()
 		return nil, err
 	}
-	l.noteGrant(name, home)
+	l.noteGrant(name, args.spelling, home)
 	if l.named.Times(name) == 1 {
 		if err := l.cfg.Host.SeeLastHolder(txn.GuardOf(name.Lock)); err != nil {
 			l.spare = append(l.spare, name)
@@ -219,7 +219,7 @@ func (l *Set) awaitLastHolder(ctx *sql.Context, name namedlock.Name) error {
 	return l.awaitStore(ctx, func(ctx context.Context) error { return stored.Confirm(ctx, stored.Last().Seq) })
 }
 
-func (l *Set) noteGrant(name namedlock.Name, home *txn.Manager) {
+func (l *Set) noteGrant(name namedlock.Name, spelling string, home *txn.Manager) {
 	if l.namedWatches == nil {
 		l.namedWatches = map[string]*lockWatch{}
 	}
@@ -227,7 +227,7 @@ func (l *Set) noteGrant(name namedlock.Name, home *txn.Manager) {
 		l.namedWatches[name.Database] = l.watch(home)
 	}
 	if name.Database == "" {
-		l.global = append(l.global, name.Lock)
+		l.global = append(l.global, spelling)
 	}
 }
 
@@ -253,7 +253,7 @@ func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, args arguments)
 
 func (l *Set) releaseOnce(own namedlock.Name) {
 	if own.Database == "" {
-		i := slices.Index(l.global, own.Lock)
+		i := slices.IndexFunc(l.global, func(spelling string) bool { return lockclaim.Fold(spelling) == own.Lock })
 		l.global = slices.Delete(l.global, i, i+1)
 	}
 	l.releaseHere(own)

@@ -98,6 +98,7 @@ type Set struct {
 	namedWatches map[string]*lockWatch // by the Database of a namedlock.Name
 	// global has the name of each global lock, once for each time that it was taken. It travels with the
 	// session, so that any node can release one. Their home then learns of that by KeepOnly.
+	// The names are as they were spelled, since a node of release 0.3.0 does not fold them.
 	global []string
 	// Borrowed says that this is a forwarded session, whose client's node keeps named locks in a database.
 	Borrowed bool
@@ -199,6 +200,7 @@ func (l *Set) KeepsOthers() bool {
 // KeepOnly takes in which global locks the session still has, after a statement that ran on another node.
 func (l *Set) KeepOnly(global []string) {
 	for _, lock := range l.global {
+		lock = lockclaim.Fold(lock)
 		name, times := l.nameIn("", lock), count(global, lock)
 		for l.named.Times(name) > times {
 			l.releaseHere(name)
@@ -225,12 +227,13 @@ func (l *Set) findOwn(name namedlock.Name) (_ namedlock.Name, held bool) {
 			return other, true
 		}
 	}
-	return l.nameIn("", name.Lock), slices.Contains(l.global, name.Lock)
+	return l.nameIn("", name.Lock), count(l.global, name.Lock) > 0
 }
 
+// count takes names as they were spelled, and one that is folded.
 func count(list []string, wanted string) (n int) {
 	for _, s := range list {
-		if s == wanted {
+		if lockclaim.Fold(s) == wanted {
 			n++
 		}
 	}

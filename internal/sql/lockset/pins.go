@@ -213,7 +213,7 @@ func (n *Node) findLocks(ctx context.Context, request pinRequest) (*loan, error)
 	}
 	names := make([]namedlock.Name, len(request.Locks))
 	for i, lock := range request.Locks {
-		names[i] = namedlock.Name{Lock: string(lock), Connection: request.Connection}
+		names[i] = namedlock.Name{Lock: lockclaim.Fold(string(lock)), Connection: request.Connection}
 	}
 	return &loan{names: names, homes: []*txn.Manager{home}}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
@@ -247,4 +249,22 @@ func TestASnapshotThatStartsOverOnTheOwnerInheritsReadOnly(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	run("commit", "insert into t values (1)")
+}
+
+// A node of release 0.3.0 sends and looks for the name of a global lock as it was spelled.
+func TestAGlobalLockTravelsAsItWasSpelled(t *testing.T) {
+	_, owner, _ := sqltest.NewForwardingEngine(t, simstore.NewMemory())
+	s := rootSession(t, owner)
+	run := runnerOn(t, s)
+	run("do get_lock('Job', 0)")
+	state := s.Handle(&forward.Request{Op: forward.Ping}, nil).State
+	if !slices.Equal(state.GlobalLocks, []string{"Job"}) {
+		t.Errorf("it sends %q", state.GlobalLocks)
+	}
+	other := rootSession(t, owner)
+	state.Flags &^= forward.KeepsGlobalLocks
+	other.Handle(&forward.Request{Op: forward.Adopt, State: &state}, nil)
+	if got := firstRow(runnerOn(t, other)("select release_lock('JOB')")); got != "1" {
+		t.Errorf("a session that was sent the lock released %s", got)
+	}
 }
