@@ -93,7 +93,8 @@ func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*
 // eventOf tells a request only as finely as a failed mode needs.
 func (s *Session) eventOf(req *request) txnmode.Event {
 	st := s.prepared.named(req.Statement)
-	if req.Describe || !st.Is(parse.UsesRows|parse.MayCommit|parse.Vouches) && !bind.HasStoredCall(s.template, st.AST) {
+	// A lost transaction refuses prepares too. A driver may send the execution of one that succeeds behind the application's ROLLBACK.
+	if req.Describe && s.tx.mode != txnmode.Lost || !st.Is(parse.UsesRows|parse.MayCommit|parse.Vouches) && !bind.HasStoredCall(s.template, st.AST) {
 		return txnmode.Aside
 	}
 	switch ast := st.AST.(type) {

@@ -34,16 +34,6 @@ func TestALostTransactionIsReportedToAStatement(t *testing.T) {
 			}
 		}
 	}
-	closeDatabase := func() {
-		for _, id := range r.node.Held() {
-			if id != base.SystemDatabase {
-				r.node.Release(id)
-				if err := r.node.Released(t.Context(), id); err != nil {
-					t.Fatal(err)
-				}
-			}
-		}
-	}
 	for _, ignored := range []string{"\x16insert into t values (2)", "\x04t\x00", "\x02d", query + "show full tables", query + "select @@version",
 		query + "release savepoint a", query + "set net_write_timeout = 600"} {
 		for _, begin := range []string{"begin", "set autocommit = 0"} {
@@ -51,7 +41,7 @@ func TestALostTransactionIsReportedToAStatement(t *testing.T) {
 				name := fmt.Sprintf("%s, %q, %s", begin, ignored, next)
 				c := r.dialRaw()
 				must(c, begin, "savepoint a", "insert into t values (1)")
-				closeDatabase()
+				r.closeDatabases(t)
 				for range 2 {
 					send(c, ignored)
 				}
@@ -73,7 +63,7 @@ func TestALostTransactionIsReportedToAStatement(t *testing.T) {
 	for _, listing := range []string{"show tables", "SHOW TABLES LIKE '%'"} {
 		c := r.dialRaw()
 		must(c, "begin", "insert into t values (1)")
-		closeDatabase()
+		r.closeDatabases(t)
 		if reply := send(c, query+listing); !endsTransaction(reply) {
 			t.Errorf("%s: got %q", listing, reply)
 		}
@@ -81,6 +71,36 @@ func TestALostTransactionIsReportedToAStatement(t *testing.T) {
 			t.Errorf("after %s, the connection still answers: %q", listing, reply)
 		}
 		c.Close()
+	}
+}
+
+// A driver that sends several prepares ahead executes each when its reply comes, which may be after the application's ROLLBACK.
+func TestALostTransactionRefusesPrepares(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create table t (id int primary key)")
+	c := r.dialRaw()
+	c.expectAhead("ok", "begin")
+	c.expectAhead("ok", "insert into t values (1)")
+	r.closeDatabases(t)
+	const prepare = "\x16insert into t values (2)"
+	c.expectAhead("50001", "select * from t")
+	if reply := c.command(prepare); !bytes.HasPrefix(reply[3:], []byte("#40")) {
+		t.Errorf("got %q", reply)
+	}
+	c.expectAhead("ok", "rollback")
+	if reply := c.command(prepare); reply[0] != 0 {
+		t.Errorf("after ROLLBACK, got %q", reply)
+	}
+}
+
+func (r *rig) closeDatabases(t *testing.T) {
+	for _, id := range r.node.Held() {
+		if id != base.SystemDatabase {
+			r.node.Release(id)
+			if err := r.node.Released(t.Context(), id); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }
 
