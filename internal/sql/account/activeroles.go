@@ -73,7 +73,7 @@ func setsDefaultRoles(ast sqlparser.Statement) bool {
 }
 
 func (e *edit) setDefaultRoles(ast *parse.DefaultRoles) error {
-	users, err := e.find(ast.To, false)
+	users, err := e.findToChange(ast.To, false)
 	for _, user := range users {
 		if err := e.actor.mayAlter(user.User == e.actor.User && user.Host == e.actor.Host); err != nil {
 			return err

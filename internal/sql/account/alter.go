@@ -41,7 +41,7 @@ func locksOrRetains(ast sqlparser.Statement) bool {
 }
 
 func (e *edit) alterUser(a *alteration) error {
-	users, err := e.find([]sqlparser.AccountName{a.User}, a.IfExists)
+	users, err := e.findToChange([]sqlparser.AccountName{a.User}, a.IfExists)
 	if len(users) == 0 {
 		return err
 	}

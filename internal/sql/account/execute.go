@@ -107,6 +107,28 @@ func (e *edit) find(names []sqlparser.AccountName, skipMissing bool) (found []*m
 	return found, nil
 }
 
+// findToChange is find for accounts that are to be altered or dropped. Only an actor with SUPER may do that to one
+// which has or can take SUPER, or else CREATE USER would be a way to every privilege.
+func (e *edit) findToChange(names []sqlparser.AccountName, skipMissing bool) ([]*mysql_db.User, error) {
+	users, err := e.find(names, skipMissing)
+	for _, user := range users {
+		isOwn := user.User == e.actor.User && user.Host == e.actor.Host
+		if !isOwn && !e.actor.has() && mayBeSuper(e.tables.Reader, user) {
+			return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to change %s, which has it", user.UserHostToString("'"))
+		}
+	}
+	return users, err
+}
+
+func mayBeSuper(accounts *Reader, user *mysql_db.User) bool {
+	for holder := range rolesSince(accounts, user) {
+		if holder.PrivilegeSet.Has(sql.PrivilegeType_Super) {
+			return true
+		}
+	}
+	return false
+}
+
 // create adds an account that has the other fields of user.
 func (e *edit) create(name sqlparser.AccountName, user *mysql_db.User, ifNotExists bool) error {
 	user.User, user.Host, user.PrivilegeSet = name.Name, foldHost(hostOf(name)), mysql_db.NewPrivilegeSet()
@@ -168,7 +190,7 @@ func identify(user *mysql_db.User, auth *sqlparser.Authentication) (err error) {
 }
 
 func (e *edit) drop(names []sqlparser.AccountName, ifExists bool) error {
-	users, err := e.find(names, ifExists)
+	users, err := e.findToChange(names, ifExists)
 	for _, user := range users {
 		if !user.Locked && !e.actor.has(sql.PrivilegeType_CreateUser) { // it is no role, whatever the statement calls it
 			return e.actor.require(sql.PrivilegeType_CreateUser)

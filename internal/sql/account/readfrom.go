@@ -34,7 +34,7 @@ func setAttribute(user *mysql_db.User, clause string) error {
 }
 
 func (e *edit) alterAttribute(ast *parse.UserAttribute) error {
-	users, err := e.find([]sqlparser.AccountName{ast.Of}, false)
+	users, err := e.findToChange([]sqlparser.AccountName{ast.Of}, false)
 	if err != nil {
 		return err
 	} else if !strings.Contains(ast.JSON, readFromKey) {
