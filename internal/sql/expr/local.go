@@ -93,6 +93,11 @@ func ReadsToday(e Expr, to sql.Type) bool {
 	return convertsAny(e, to, func(operand Expr, toDate bool) bool { return toDate && kindOf(operand.Type()) == kindSpan })
 }
 
+// ReadsDocumentAsTime reports whether e does that. A table then takes a number for a date or a TIME, and a query does not.
+func ReadsDocumentAsTime(e Expr) bool {
+	return convertsAny(e, types.Null, func(operand Expr, _ bool) bool { return kindOf(operand.Type()) == kindJSON })
+}
+
 // convertsAny reports whether something is true of any part of e that is read as a date or a TIME.
 func convertsAny(e Expr, to sql.Type, is func(operand Expr, toDate bool) bool) bool {
 	check := func(operand Expr, as kind) bool {

@@ -84,7 +84,7 @@ func (o *optimizer) indexedExpressionsOf(scan *plan.Scan) (found []indexedExpres
 		// What a TIMESTAMP reads as depends on the session's zone, and the stored value does not.
 		value := table.Generated(o.env.Ctx, ordinal)
 		if value == nil || len(value.Children()) == 0 || !holdsAll(c.Type, value.Type()) || expr.MayOutgrowItsType(value) || !expr.Deterministic(value) ||
-			expr.Contains(value, func(e expr.Expr) bool { return types.IsTimestampType(e.Type()) }) {
+			expr.ReadsDocumentAsTime(value) || expr.Contains(value, func(e expr.Expr) bool { return types.IsTimestampType(e.Type()) }) {
 			continue
 		}
 		column := &expr.Column{ID: scan.Columns[ordinal].ID, Name: scan.Alias + "." + c.Name, T: c.Type, Null: c.Nullable, Of: value}
