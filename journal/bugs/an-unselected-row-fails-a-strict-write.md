@@ -10,4 +10,12 @@
 - **Second attempt.** In a write that joins, a condition forgave the bad values of a row that it rejected. That missed groups and single tables. It also forgave a row that the join did select, and a bad constant, so writes succeeded that MySQL refuses.
 - **Fix.** A condition or a view's column that meets a bad value passes its row on, with the error in a hidden column. The write fails if no other condition or join rejects that row (`exec/doubt.go`). A bad constant fails it at once.
 - **Test.** `sql/wire/testdata/logarithms.txt` and `as-in-mysql.txt`. Of 2,000 random writes, those that only Varve failed fell from 42 to 12, and 71 more now fail as in MySQL. Another 68 now succeed, where MySQL fails on a row that it would have rejected later. None wrote other rows.
-- **Cost.** One more column for each filter of a write. A value that a join searches by, as in those 12, or one in a subquery that runs for each row, can still fail the write, as in some of MySQL's plans.
+- **Cost.** One more column for each filter of a write.
+
+## Text as a join's key
+
+- **How it showed.** `UPDATE meta JOIN post ON post.id = meta.value` got 1292 if any value was no number. MySQL looks such text up in silence, and judges it only beside a row that it has found.
+- **Fix.** In a write, an equality of one table's text with another's indexed integer has a silent half, which serves as the key, and a half that judges the matches (`bind/textkey.go`). So no plan changes the outcome. MySQL refuses such a write if it chooses not to use the index.
+- **Test.** `as-in-mysql.txt`.
+- **Cost.** Such a join converts the text of each match twice.
+- **Still open.** The same was tried for `IN`, and undone: a subquery is hashed only if its test is all equalities, so `NOT IN` would have compared every pair of rows. A view's bad value also fails a write that joins by it, or that guards it with `IF`, since Varve computes it for every row. No fix was tried for that. See `test/knownbugs/testdata/sql/bad-join-key-fails-a-write.txt`.

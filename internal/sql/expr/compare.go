@@ -78,6 +78,19 @@ func (b *Builder) CompareExactly(op Op, left, right Expr) (*Comparison, error) {
 	return &Comparison{op, steady(operands[0]), steady(operands[1]), order}, nil
 }
 
+// LookUp is integer = text, in which text that is not wholly a number is a bad value only if the two are equal.
+// Its first condition is silent, and serves as a join's key. Its second changes no answer, and only judges the text.
+func (b *Builder) LookUp(integer, text Expr) (Expr, error) {
+	silent, err := b.CompareExactly(Equal, integer, apply(silentNumber, anyDecimal(), text))
+	if err != nil {
+		return nil, err
+	}
+	judged, err := b.Compare(Equal, integer, text)
+	return AllOf(silent, Negate(Is(judged, false))), err
+}
+
+var silentNumber = &Function{Name: "as_key", Eval: func(a *Arguments) any { return a.at(0).decimal(nil) }}
+
 func (c *Comparison) Eval(env *Env) (any, error) {
 	left, err := c.Left.Eval(env)
 	if err != nil || left == nil && c.Op != NullSafeEqual {
