@@ -106,6 +106,9 @@ func (b *binder) insertSelect(s *scope, w *plan.Write, t *target, query sqlparse
 	if i := slices.IndexFunc(w.Columns, t.isGenerated); i >= 0 {
 		t.refuseValueFor(w.Columns[i])
 	}
+	for i, value := range rel.values() {
+		checkAssigned(value, targets[i])
+	}
 	w.Input, w.Rows = rel.node, [][]expr.Expr{rel.values()}
 	if rel.from == nil || rel.from.block.isGrouped() {
 		return tables{}

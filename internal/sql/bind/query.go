@@ -19,6 +19,8 @@ type relation struct {
 	// from is the scope of a plain SELECT's tables, whose columns are still there when it
 	// yields a row. ON DUPLICATE KEY UPDATE may read them.
 	from *scope
+	// merges has the nodes of its own DISTINCT, GROUP BY or UNION that do nothing but remove duplicates: see keepDuplicates.
+	merges []plan.Node
 }
 
 func (r relation) values() []expr.Expr {
@@ -128,8 +130,12 @@ func (b *binder) combine(kind plan.SetKind, branches []relation, distinct int) r
 		c.Name = branches[0].columns[i].name
 		rel.columns = append(rel.columns, &column{Column: c, name: c.Name})
 	}
+	for i := 0; i < len(branches) && kind == plan.UnionAll; i++ {
+		rel.merges = append(rel.merges, branches[i].merges...)
+	}
 	if distinct == len(branches) {
 		rel.node = &plan.Distinct{Input: op, Keys: op.Columns}
+		rel.merges = append(rel.merges, rel.node)
 	} else if distinct > 0 {
 		first := &plan.SetOp{Branches: slices.Clone(op.Branches[:distinct])}
 		var merged plan.Branch
@@ -138,6 +144,7 @@ func (b *binder) combine(kind plan.SetKind, branches []relation, distinct int) r
 			first.Columns, merged.Values = append(first.Columns, own), append(merged.Values, own)
 		}
 		merged.Input = &plan.Distinct{Input: first, Keys: first.Columns}
+		rel.merges = append(rel.merges, merged.Input)
 		op.Branches = slices.Replace(op.Branches, 0, distinct, merged)
 	}
 	return rel
@@ -175,7 +182,14 @@ func (b *binder) orderResult(s *scope, rel relation, order sqlparser.OrderBy, li
 		}
 		keys = append(keys, key)
 	}
+	return b.sortAndLimit(s, rel, keys, limit)
+}
+
+func (b *binder) sortAndLimit(s *scope, rel relation, keys []plan.SortKey, limit *sqlparser.Limit) relation {
 	rel.node, rel.limit = b.limit(s, sorted(rel.node, keys), limit)
+	if limit != nil {
+		rel.merges = nil // they decide which rows it counts
+	}
 	return rel
 }
 

@@ -1,7 +1,10 @@
 package bind
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -186,7 +189,7 @@ func (b *binder) quantify(s *scope, op expr.Op, left operand, ast *sqlparser.Sub
 		c.Merged = !c.Materialized
 	}
 	if !all {
-		return &plan.Subquery{Kind: plan.Any, Plan: rel.node, Value: b.compare(op, left, rowOf(rel))}
+		return anyRow(rel, b.compare(op, left, rowOf(rel)))
 	}
 	var fails expr.Expr
 	if op == expr.NotEqual { // so that it is NOT IN, which the optimiser knows
@@ -194,7 +197,33 @@ func (b *binder) quantify(s *scope, op expr.Op, left operand, ast *sqlparser.Sub
 	} else {
 		fails = expr.Negate(b.compare(op, left, rowOf(rel)))
 	}
-	return expr.Negate(&plan.Subquery{Kind: plan.Any, Plan: rel.node, Value: fails})
+	return expr.Negate(anyRow(rel, fails))
+}
+
+// anyRow returns whether a test holds of some row. As in MySQL, a test that reads text in another collation sees the duplicates
+// too, since it may tell them apart. The column is then not bare: see expr.Comparison.
+func anyRow(rel relation, test expr.Expr) expr.Expr {
+	isOwnText := func(e expr.Expr) bool {
+		c, ok := e.(*expr.Column)
+		return ok && types.IsTextOnly(c.T) && slices.ContainsFunc(rel.columns, func(own *column) bool { return own.ID == c.ID })
+	}
+	convertsText := func(e expr.Expr) bool {
+		_, compares := e.(*expr.Comparison)
+		return !compares && slices.ContainsFunc(e.Children(), isOwnText)
+	}
+	if len(rel.merges) > 0 && expr.Contains(test, convertsText) {
+		keepDuplicates(&rel.node, rel.merges)
+	}
+	return &plan.Subquery{Kind: plan.Any, Plan: rel.node, Value: test}
+}
+
+func keepDuplicates(slot *plan.Node, merges []plan.Node) {
+	for slices.Contains(merges, *slot) {
+		*slot = *(*slot).Inputs()[0]
+	}
+	for _, input := range (*slot).Inputs() {
+		keepDuplicates(input, merges)
+	}
 }
 
 func (b *binder) inList(s *scope, left operand, list sqlparser.ValTuple, rows *[]*plan.Subquery) expr.Expr {
@@ -203,7 +232,11 @@ func (b *binder) inList(s *scope, left operand, list sqlparser.ValTuple, rows *[
 		if left.value != nil {
 			each[i] = b.translator(s).operandAs(ast, left.value.Type(), expr.InComparison)
 		} else {
-			each[i] = b.compare(expr.Equal, left, b.operand(s, ast, rows))
+			right := b.operand(s, ast, rows)
+			if len(list) > 1 {
+				right = b.listedBeside(left, right)
+			}
+			each[i] = b.compare(expr.Equal, left, right)
 			if i == 1 {
 				b.again(left)
 			}
@@ -213,6 +246,20 @@ func (b *binder) inList(s *scope, left operand, list sqlparser.ValTuple, rows *[
 		return must(b.build.In(left.value, each))
 	}
 	return expr.AnyOf(each...)
+}
+
+// listedBeside returns one of a list of several rows as it is compared with the row before IN.
+func (b *binder) listedBeside(left, right operand) operand {
+	if len(left.fields) != len(right.fields) {
+		return right
+	}
+	for i := range right.fields {
+		right.fields[i] = b.listedBeside(left.fields[i], right.fields[i])
+	}
+	if left.value != nil {
+		return operand{value: b.build.ListedInRow(right.beside(left.value).value, left.value.Type())}
+	}
+	return right
 }
 
 // compare writes a comparison of rows out as comparisons of their fields.

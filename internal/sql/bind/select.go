@@ -86,8 +86,12 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 	}
 	b.noteMaterialized(q, order)
 	s.meanings.noteBlock(q)
+	var merges []plan.Node
 	if q.isGrouped() {
 		node = b.group(q, node, &having, order)
+		if group, ok := node.(*plan.Group); ok && len(group.Aggregates) == 0 && !oneGroup && q.rollup == nil && having == nil && len(q.windows) == 0 {
+			merges = append(merges, group)
+		}
 	}
 	node = filter(project(node, q.assignments(true)), having)
 	for _, window := range q.windows {
@@ -97,7 +101,7 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 		q.showOwnPlaces(order)
 	}
 	beforeSort, afterLimit := q.splitAroundSort(order)
-	rel := relation{node: project(node, beforeSort), from: s}
+	rel := relation{node: project(node, beforeSort), from: s, merges: merges}
 	for _, it := range q.items {
 		rel.columns = append(rel.columns, it.column)
 	}
@@ -107,9 +111,9 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 		for _, c := range rel.columns {
 			distinct.Keys = append(distinct.Keys, c.Column)
 		}
-		rel.node = distinct
+		rel.node, rel.merges = distinct, append(rel.merges, distinct)
 	}
-	rel.node, rel.limit = b.limit(s, sorted(rel.node, order), ast.Limit)
+	rel = b.sortAndLimit(s, rel, order, ast.Limit)
 	rel.node = project(rel.node, afterLimit)
 	return rel
 }

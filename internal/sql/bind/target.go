@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -157,10 +158,18 @@ func (b *binder) value(s *scope, t *target, ordinal int, ast sqlparser.Expr) exp
 	s.block.clause = inFieldList
 	to := t.Table.Schema().Columns[ordinal].Type
 	value := b.scalar(s, b.contexts.expect(ast, to, expr.AsSent))
+	checkAssigned(value, to)
 	if types.IsText(to) {
 		return expr.Unpadded(value)
 	}
 	return value
+}
+
+// checkAssigned refuses a DATE column for an integer. MySQL stores 14 digits then, though it stores 8 for any other date.
+func checkAssigned(value expr.Expr, to sql.Type) {
+	if c, ok := value.(*expr.Column); ok && (!c.Computed || c.Materialized) && c.T.Type() == sqltypes.Date && types.IsInteger(to) {
+		refuse("Assigning the DATE column %.80s to an integer is not supported; add 0 to it for YYYYMMDD, or multiply it by 1000000 for what MySQL stores", c.Name)
+	}
 }
 
 // set binds one assignment of an UPDATE or an upsert.

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -108,9 +110,11 @@ func (e *edit) defineColumn(clause *parse.ColumnClause) row.ColumnID {
 	}
 	e.declareType(&c, clause.Type)
 	if clause.Old == "" {
+		e.checkNewMembers(&c, new(catalog.Column))
 		c.ID = e.addColumn(c).ID
 	} else {
 		old := e.claim(clause.Old)
+		e.checkNewMembers(&c, old)
 		c.ID, c.Fill = old.ID, old.Fill
 		*old = c
 	}
@@ -153,9 +157,24 @@ func (e *edit) addSelected(result plan.Result) {
 		} else if original.Default != "" && len(columnsReadBy(original.Default)) == 0 {
 			c.Default = original.Default
 		}
+	} else if !result.Value.Null {
+		c.Default = zeroOf(must(c.Type.SQL()))
 	}
 	c.Name, c.Nullable = checkColumnName(result.Name), result.Value.Null
 	e.addColumn(c)
+}
+
+// zeroOf returns the default that MySQL gives to a selected expression that is never NULL, or "" if it gives none.
+func zeroOf(t sql.Type) string {
+	switch {
+	case types.IsNumber(t):
+		return "0"
+	case types.IsText(t) && !types.IsTextBlob(t):
+		return "''"
+	case t.Type() == sqltypes.Time:
+		return "'00:00:00'"
+	}
+	return ""
 }
 
 // checkColumns checks the rules that span the table's columns.

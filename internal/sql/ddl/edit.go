@@ -102,7 +102,7 @@ func (e *edit) setOptions(given options) {
 		}
 	}
 	e.To.Options = mergeOptions(e.To.Options, given)
-	e.Copies = given.word("algorithm") == "copy"
+	e.Copies = given.word("algorithm") == "copy" || given.has("order by")
 	e.Rebuild, e.Validate, e.Allow = given.has("force"), given.has("validation"), limitOf(given.word("algorithm"), given.word("lock"))
 }
 

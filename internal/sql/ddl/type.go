@@ -176,7 +176,7 @@ func (e *edit) convertColumns(to sql.CollationID) {
 			if to == sql.Collation_binary {
 				checkMembersAreBytes(c)
 			} else if to.CharacterSet() != charsetOf(c) {
-				checkMembersFit(c, to.CharacterSet())
+				checkMembersFit(c, c.Type.Members, to.CharacterSet())
 			}
 			checkMembersDiffer(c.Name, c.Type.Name, c.Type.Members, to)
 			c.Type.Collation = to.Name()
@@ -192,9 +192,20 @@ func checkMembersAreBytes(c *catalog.Column) {
 	}
 }
 
-// checkMembersFit refuses to convert an ENUM or a SET to a character set that lacks some of a member.
-func checkMembersFit(c *catalog.Column, to sql.CharacterSetID) {
-	for _, member := range c.Type.Members {
+// checkNewMembers lets a column keep the members that do not fit, since release 0.3.0 took them. So may a dump of it, which is not strict.
+func (e *edit) checkNewMembers(c, old *catalog.Column) {
+	if c.Type.Members == nil || charsetOf(c) == sql.CharacterSet_binary || !sql.LoadSqlMode(e.ctx).Strict() {
+		return
+	}
+	isKept := func(member string) bool {
+		return slices.Contains(old.Type.Members, member) && charsetOf(old) == charsetOf(c)
+	}
+	checkMembersFit(c, slices.DeleteFunc(slices.Clone(c.Type.Members), isKept), charsetOf(c))
+}
+
+// checkMembersFit refuses members of an ENUM or a SET of which a character set lacks some part. MySQL would put question marks there.
+func checkMembersFit(c *catalog.Column, members []string, to sql.CharacterSetID) {
+	for _, member := range members {
 		if kept, _ := expr.Decode(to, expr.EncodeIn(to, member)); kept != member {
 			fail(errIllegalMember.New("Illegal %s '%s' value for column '%s' in character set %s", strings.ToLower(c.Type.Name), member, c.Name, to.Name()))
 		}

@@ -76,7 +76,7 @@ func isYearColumn(e Expr) bool {
 }
 
 // AsComputed is for a place in which MySQL converts no constant for a column, so that 99 is not the YEAR 1999:
-// in a row, as the subject of CASE, as a bound of BETWEEN, and before a list that is not all constants.
+// in a row, as the subject of CASE, as a bound of BETWEEN, and before most lists.
 func AsComputed(e Expr) Expr {
 	if !isYearColumn(e) {
 		return e
@@ -84,6 +84,15 @@ func AsComputed(e Expr) Expr {
 	computed := *e.(*Column)
 	computed.Computed = true
 	return &computed
+}
+
+// listsYears reports whether a list is read as years beside a YEAR column. For MySQL they must be constants of one kind, and no integers.
+func (b *Builder) listsYears(list []Expr) bool {
+	if slices.ContainsFunc(list, func(e Expr) bool { return !IsGiven(e) }) {
+		return false
+	}
+	return b.InTable || // which must go on computing what it has kept
+		len(list) == 1 || every(list, kind.isString) || every(list, kindDecimal.is) || every(list, kindFloat.is)
 }
 
 // withoutDocuments is for CASE and BETWEEN, which in MySQL do not compare documents as = and IN do.
@@ -145,7 +154,9 @@ func comparesByMember(op Op, operands, varying []Expr) bool {
 // align coerces the operands in place, and returns the order in which they compare.
 func (b *Builder) align(op Op, operands []Expr) (Order, error) {
 	in := domainOf(op, operands)
-	if in == asStrings {
+	if in == asSpans {
+		b.placeTextAmongTimes(op, operands)
+	} else if in == asStrings {
 		collation, err := b.comparingCollation(op.String(), operands...)
 		if err != nil {
 			return nil, err

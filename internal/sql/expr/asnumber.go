@@ -10,12 +10,13 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// Where a number is wanted, Varve converts an expression's value, and MySQL asks the expression itself. Three kinds tell those apart:
+// Where a number is wanted, Varve converts an expression's value, and MySQL asks the expression itself. Four kinds tell those apart:
 //
 //   - IF and CASE ask the result that they choose. IF(billable, duration, 0) is the text 01:30:00, but the number 13000, and not 1.
 //   - A user variable converts the value that it has by now, whatever its type was when the statement began.
 //     And it cuts off a double's fraction, which everything else rounds.
 //   - AVG makes an integer from a double, and so takes 2.5 to 2.
+//   - A group's MIN or MAX of an ENUM gives the member's position if MySQL's plan has a temporary table, and otherwise reads its text.
 
 // loss is the set of the numbers that come out wrong if they are converted from an expression's value.
 type loss uint8
@@ -94,6 +95,9 @@ func lossOfChoice(results []Expr, t sql.Type) (all loss) {
 
 // asNumber returns what e gives when it is asked for a number of some type. That is e itself, unless converting its value would lose the number.
 func asNumber(e Expr, to sql.Type) Expr {
+	if c, ok := e.(*Column); ok && c.Extreme != nil && !c.ofAllRows {
+		return apply(unambiguousMember(c.Extreme), c.T, c).printedAs("%s")
+	}
 	wanted := losesFractions
 	if kindOf(to).isInteger() {
 		wanted = losesIntegers
@@ -176,6 +180,17 @@ func asOperand(e Expr, letter rune) Expr {
 		return asNumber(e, types.Int64)
 	}
 	return e
+}
+
+// unambiguousMember passes on the text of a member, if that is also its position.
+func unambiguousMember(members sql.Type) *Function {
+	return &Function{Name: "unambiguous_member", Eval: func(a *Arguments) any {
+		if n, _ := findMembers(a.Text(0), members); float64(n) == a.at(0).float(nil) {
+			return a.Text(0)
+		}
+		return a.Fail(sqlerr.Unsupported.New("Reading %.80s as a number is not supported with GROUP BY, as in MySQL it may give an ENUM's or a SET's position "+
+			"or its text; inside the MIN or the MAX, write e + 0 for the one or CONCAT(e) for the other", a.call.args[0]))
+	}}
 }
 
 var (

@@ -19,8 +19,8 @@ type InList struct {
 
 // In returns operand IN (list...). That is an *InList, unless its items compare in different types.
 func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
-	if slices.ContainsFunc(list, func(e Expr) bool { return !IsGiven(e) }) {
-		operand = AsComputed(operand) // only a list that is all constants is read as years
+	if !b.listsYears(list) {
+		operand = AsComputed(operand)
 	}
 	operands := append([]Expr{operand}, list...)
 	if !comparesAlike(operands) {
@@ -42,6 +42,16 @@ func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
 		}
 	}
 	return &InList{operands[0], operands[1:], order}, nil
+}
+
+// ListedInRow returns a field of one of several rows after IN. MySQL reads it in the type of the field before IN, so 7 is not '007' there.
+func (b *Builder) ListedInRow(field Expr, beside sql.Type) Expr {
+	if b.InTable || !kindOf(beside).isString() || !kindOf(field.Type()).isNumber() { // a table must go on computing what it has kept
+		return field
+	}
+	text := coerce(b.asText(field), stringType(b.connection(), widthOf(field)))
+	text.level = ofNumber
+	return text
 }
 
 // comparesAlike reports whether the first operand compares with each other as it does with all.

@@ -292,6 +292,7 @@ func (g *grammar) alterOptions() {
 		g.add(&OptionClause{Name: "validation"})
 	case g.takeOne("disable keys", "enable keys", "without validation") != "", g.valueOption("algorithm", "lock"):
 	case g.take("order by"): // rows are in the order of their primary key, as in InnoDB
+		g.add(&OptionClause{Name: "order by"})
 		g.list(func() {
 			g.name()
 			g.takeOne("asc", "desc")

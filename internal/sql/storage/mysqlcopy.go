@@ -7,6 +7,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/row"
 )
 
 // This file finds the alterations that MySQL cannot make in place: see Alteration.Copies.
@@ -29,21 +32,37 @@ func (c *change) needsCopyInMySQL(to *layout) bool {
 			if now.Generated != "" || to.bound.Load().parenthesised[i] != nil {
 				return true
 			}
-		case !retypesInPlace(c.from.schema[source].Type, to.schema[i].Type) || c.from.def.Columns[source].Bounds() != now.Bounds():
+		case !redeclaresInPlace(&c.from.def.Columns[source], now) || !retypesInPlace(c.from.schema[source].Type, to.schema[i].Type, c.wasIndexed(now.ID)):
 			return true
 		}
 	}
 	return false
 }
 
-// retypesInPlace reports whether InnoDB stores every value of a type alike in another, as under a new collation.
-func retypesInPlace(from, to sql.Type) bool {
+func (c *change) wasIndexed(id row.ColumnID) bool {
+	return slices.ContainsFunc(c.from.def.Indexes, func(index catalog.Index) bool {
+		return slices.ContainsFunc(index.Parts, func(part catalog.Part) bool { return part.Column == id })
+	})
+}
+
+// redeclaresInPlace looks at what a column's type does not say. The places of a FLOAT can change in place.
+func redeclaresInPlace(was, now *catalog.Column) bool {
+	return (was.AutoIncrement || !now.AutoIncrement) && strings.HasSuffix(was.Bounds(), "unsigned") == strings.HasSuffix(now.Bounds(), "unsigned")
+}
+
+// retypesInPlace reports whether InnoDB stores every value of a type alike in another, as under a new collation that no index is sorted by.
+func retypesInPlace(from, to sql.Type, indexed bool) bool {
 	was, wasText := from.(sql.TypeWithCollation)
 	now, isText := to.(sql.TypeWithCollation)
-	if from.Type() != to.Type() {
+	switch {
+	case from.Type() == sqltypes.VarChar && to.Type() == sqltypes.VarBinary:
+		return !indexed && from.(sql.StringType).MaxByteLength() == to.(sql.StringType).MaxByteLength()
+	case from.Type() != to.Type():
 		return false
-	} else if !wasText || !isText {
+	case !wasText || !isText:
 		return types.IsInteger(to) || from.String() == to.String()
+	case indexed && was.Collation() != now.Collation():
+		return false
 	}
 	old, charset := was.Collation().CharacterSet(), now.Collation().CharacterSet()
 	if old != charset && (old != sql.CharacterSet_utf8mb3 || charset != sql.CharacterSet_utf8mb4) {

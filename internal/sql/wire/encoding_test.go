@@ -114,9 +114,12 @@ func TestValuesAreAssignedAlikeByInsertAndAlter(t *testing.T) {
 		{"datetime(1)", "timestamp '2024-12-31 23:59:59.6'", "bigint", "(20250101000000)"},
 		{"time(1)", "time '-00:59:59.6'", "int", "(-10000)"},
 	} {
+		if strings.Contains(test.to, "ż") { // which a strict mode does not take as a member there
+			c.must("set sql_mode = ''")
+		}
 		c.must("create table f (altered "+test.from+", inserted "+test.to+")", "insert into f values ("+test.value+", "+test.value+")",
 			"alter table f modify altered "+test.to+", add added "+test.to+" default (coalesce("+test.value+"))",
-			"alter table f add constant "+test.to+" default "+test.value)
+			"alter table f add constant "+test.to+" default "+test.value, "set sql_mode = default")
 		for _, column := range []string{"inserted", "altered", "added", "constant"} {
 			want := test.want
 			if column == "altered" && test.from == "double" { // which MySQL rounds only here

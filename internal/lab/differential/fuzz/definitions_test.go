@@ -8,7 +8,7 @@ import (
 
 // SQL defines BETWEEN, IN, NULLIF, INTERSECT, EXCEPT and the comparison of rows by plain comparisons. MySQL's own often disagree with
 // their definitions: it loses the rows that an outer join pads under (a, b) < (1, 2), finds -1 IN (x, 18446744073709551615),
-// reads 99 as a year in y = 99 but not in y IN (99, 98), and compares '9:00' BETWEEN two TIMEs as text.
+// and compares '09:00:00' BETWEEN two TIMEs as text.
 // If it gives our answer once they are spelled out, it has contradicted itself. That cannot hide a fault of ours.
 
 // restated returns the statement in other words.

@@ -32,6 +32,8 @@ func faultOf(name string) (why string) {
 
 var faultTables = []string{
 	"create table nothing (i int)",
+	"create table years (i int, y year, unique (y, i))",
+	"insert into years values (3, null), (7, 2002), (-3, 2001), (null, 2002)",
 	"create table t (id int not null, i int, j json, e enum('b', 'a', '1'), at time(2), y year not null, unique (e))",
 	`insert into t values (1, null, '[1, 2]', 'b', '-01:00:00', 2001), (2, 3, '[2]', '1', null, 2001)`,
 }
@@ -58,6 +60,9 @@ var faults = []fault{
 	{why: "a string is a time beside a TIME column, and text beside a computed TIME", want: "(1)",
 		query:    "select id from t where coalesce(at) = '-01:00:00'",
 		evidence: "select id from t where at = '-01:00:00'"},
+	{why: "NOT IN reads a list of integers as years if it searches an index", want: "(3)", excuses: "20410bbf",
+		query:    "select count(*) from years force index (y) where y not in (2, 1)",
+		evidence: "select count(*) from years ignore index (y) where y not in (2, 1)"},
 	{why: "the MAX of an ENUM goes by its number if there is an index", want: "('b')",
 		query:    "select max(e) from t",
 		evidence: "select max(e) from t ignore index (e)"},

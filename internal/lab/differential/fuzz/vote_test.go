@@ -175,13 +175,12 @@ func TestContradictionsExcuseOnlyTheRightAnswer(t *testing.T) {
 		t.Skip("needs -controls")
 	}
 	r := &trial{servers: startServers(t, startControls(t), false)}
-	t1 := &table{name: "t1", rows: [][]string{{"1", "-1", "1999"}}, columns: []*column{{name: "id", typ: "int"}, {name: "i1", typ: "int"}, {name: "y1", typ: "year"}}}
+	t1 := &table{name: "t1", rows: [][]string{{"1", "-1"}}, columns: []*column{{name: "id", typ: "int"}, {name: "i1", typ: "int"}}}
 	r.must(r.load(&schema{collation: collations[0][0], tables: []*table{t1}}, true))
 	row := func(fields ...string) *node {
 		return tuple(each(fields, func(text string) *node { return sqlf(text) }))
 	}
 	for _, condition := range []*node{
-		sqlf(inText, "a.y1", "", listOf(", ", row("99", "98").kids)),
 		sqlf(inText, "a.i1", "not ", listOf(", ", row("a.id", "18446744073709551615").kids)),
 		sqlf(rowsText, row("a.id", "b.id"), "<", sqlf("($)", row("2", "0"))),
 	} {
