@@ -129,7 +129,7 @@ drills: build
 promisecheck: build
 	VARVE=$(CURDIR)/bin/varve go run ./test/promisecheck -excuse-provisional -duration $(DURATION) $(if $(SEED),-seed $(SEED)) $(FLAGS)
 
-# A seed under which an overloaded node once stopped answering.
+# A seed under which statements once hung on an overloaded node.
 promisecheck-overload:
 	$(MAKE) promisecheck SEED=9152707 DURATION=70s FLAGS='-overload 4000 -faults none,kill,pause,move -tenants 4 -weather 0'
 
