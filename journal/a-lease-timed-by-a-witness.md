@@ -102,3 +102,9 @@ Their rows are still right: the transaction began before the freeze, and comes b
 such a transaction can use a privilege that was revoked meanwhile. That is [a known issue](../docs/known-issues.md).
 
 **A witness that was frozen at the same time** vouches wrongly, as does a store whose dates fall behind by just the length of the freeze. Only a slot for each request would need no clock.
+
+## What an independent tester found later
+
+- [A lease of over a minute was cut short](bugs/a-long-lease-was-cut-to-a-minute.md), and [losing a zone stalled the other](bugs/losing-a-zone-stalled-the-others-statements.md).
+- **On a lone node, a `max_execution_time` of 50 ms failed a quarter of the cached reads.** The tester blamed late renewals of the lease. We renewed earlier, and 39 of 127 still failed; a trace showed no read that waited for a slot.
+  The limit counts the trip to the witness, as it does any wait, and a periodic sweep enforces it. So this is the cost above, and the change was dropped.

@@ -19,7 +19,7 @@ import (
 const (
 	// clockService answers each frame with a reading of the monotonic clock.
 	clockService = "clock/1"
-	// timekeepers is how many a node has, so that one can fail.
+	// timekeepers is how many a node has in its own zone, and in others, so that one can fail.
 	timekeepers = 2
 )
 
@@ -75,39 +75,55 @@ func onLoopback(id rpc.ID) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// timekeeperLoop replaces the timekeepers that fail. The others keep their order, since the first has been heard for longest.
+// timekeeperLoop has peers of other zones asked, as they share no host with this node. Those of its own are spares until there is no other.
 func (c *Cluster) timekeeperLoop() {
-	var chosen []*timekeeper
+	var near, far []*timekeeper
 	sameMachine := map[rpc.ID]bool{}
 	for more := true; more; more = clock.Sleep(c.running, c.cfg.FailureTimeout/8) == nil {
-		candidates := slices.DeleteFunc(c.timekeeperCandidates(), func(id rpc.ID) bool { return sameMachine[id] })
-		chosen = slices.DeleteFunc(chosen, func(k *timekeeper) bool {
-			if k.sameMachine.Load() {
-				sameMachine[k.id] = true
-			} else if at := slices.Index(candidates, k.id); at >= 0 {
-				candidates = slices.Delete(candidates, at, at+1)
-				return false
-			}
-			k.dismiss()
-			return true
-		})
-		for _, id := range candidates[:min(len(candidates), timekeepers-len(chosen))] {
-			k := &timekeeper{c: c, id: id}
-			k.serving, k.dismiss = context.WithCancel(c.running)
-			k.witness.Read = k.read
-			chosen = append(chosen, k)
+		nearIDs, farIDs := c.timekeeperCandidates()
+		near, far = c.refill(near, nearIDs, sameMachine), c.refill(far, farIDs, sameMachine)
+		if panel := clock.PanelOf(c.env.Clock); len(far) > 0 {
+			panel.SetPeers(witnessesOf(far), witnessesOf(near)...)
+		} else {
+			panel.SetPeers(witnessesOf(near))
 		}
-		var witnesses []*clock.Witness
-		for _, k := range chosen {
-			witnesses = append(witnesses, &k.witness)
-		}
-		clock.PanelOf(c.env.Clock).SetPeers(witnesses)
 	}
 }
 
-// timekeeperCandidates returns peers in no order: those of other zones, if there are any, as they share no host with this node.
-func (c *Cluster) timekeeperCandidates() []rpc.ID {
-	var near, far []rpc.ID
+// refill replaces the timekeepers that fail. The others keep their order, since the first has been heard for longest.
+func (c *Cluster) refill(chosen []*timekeeper, candidates []rpc.ID, sameMachine map[rpc.ID]bool) []*timekeeper {
+	candidates = slices.DeleteFunc(candidates, func(id rpc.ID) bool { return sameMachine[id] })
+	chosen = slices.DeleteFunc(chosen, func(k *timekeeper) bool {
+		at := slices.Index(candidates, k.id)
+		if at >= 0 {
+			candidates = slices.Delete(candidates, at, at+1)
+		}
+		if k.sameMachine.Load() {
+			sameMachine[k.id] = true
+		} else if at >= 0 {
+			return false
+		}
+		k.dismiss()
+		return true
+	})
+	for _, id := range candidates[:min(len(candidates), timekeepers-len(chosen))] {
+		k := &timekeeper{c: c, id: id}
+		k.serving, k.dismiss = context.WithCancel(c.running)
+		k.witness.Read = k.read
+		chosen = append(chosen, k)
+	}
+	return chosen
+}
+
+func witnessesOf(keepers []*timekeeper) (witnesses []*clock.Witness) {
+	for _, k := range keepers {
+		witnesses = append(witnesses, &k.witness)
+	}
+	return witnesses
+}
+
+// timekeeperCandidates returns the peers of this node's zone, and of others, in no order.
+func (c *Cluster) timekeeperCandidates() (near, far []rpc.ID) {
 	c.Directory.Read(func(v *placement.View) {
 		for id, n := range v.Nodes {
 			if id == c.self || !id.Supports(version.Release040) || c.Peers.Health(id).Down() {
@@ -119,8 +135,5 @@ func (c *Cluster) timekeeperCandidates() []rpc.ID {
 			}
 		}
 	})
-	if len(far) > 0 {
-		return far
-	}
-	return near
+	return near, far
 }

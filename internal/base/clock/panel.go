@@ -3,6 +3,7 @@ package clock
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ type Panel struct {
 	next   atomic.Pointer[Question]
 	latest atomic.Pointer[account] // of the last question that was answered
 	peers  atomic.Pointer[[]*Witness]
+	spares atomic.Pointer[[]*Witness]
 	alone  atomic.Bool  // see Alone
 	thawed atomic.Int64 // an Instant
 	wake   chan struct{}
@@ -54,6 +56,7 @@ func (c *Checked) Convene(store *Witness) (adjourn func()) {
 	p := &c.panel
 	p.wake = make(chan struct{}, 1)
 	p.peers.CompareAndSwap(nil, new([]*Witness))
+	p.spares.CompareAndSwap(nil, new([]*Witness))
 	p.next.Store(newQuestion(1))
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &sitting{Panel: p, own: c, store: store, answers: make(chan answer)}
@@ -65,9 +68,11 @@ func (c *Checked) Convene(store *Witness) (adjourn func()) {
 }
 
 // SetPeers names the witnesses to ask before the store, in order. Each is asked one question at a time.
-func (p *Panel) SetPeers(peers []*Witness) {
+// Spares are only read at roll calls, so that they have a past if they are named later.
+func (p *Panel) SetPeers(peers []*Witness, spares ...*Witness) {
 	if p != nil {
 		p.peers.Store(&peers)
+		p.spares.Store(&spares)
 	}
 }
 
@@ -191,7 +196,7 @@ func (s *sitting) run(ctx context.Context) {
 }
 
 func (s *sitting) callRoll(ctx context.Context) {
-	for _, peer := range *s.peers.Load() {
+	for _, peer := range slices.Concat(*s.peers.Load(), *s.spares.Load()) {
 		if peer.asking == 0 {
 			s.put(ctx, nil, peer)
 		}

@@ -125,6 +125,34 @@ func TestSilenceConfirmsNothing(t *testing.T) {
 	})
 }
 
+func TestAWitnessTimesTheLongestLease(t *testing.T) {
+	inCourt(t, func(c *court) {
+		began := c.beginLease()
+		for _, age := range []time.Duration{2 * time.Minute, 59 * time.Minute, time.Hour} {
+			time.Sleep(age - c.own.Now().Sub(began))
+			if holds := c.Check(c.Context()) == nil && began >= c.Horizon(time.Hour); holds != (age < time.Hour) {
+				c.Errorf("after %v, holds is %v", age, holds)
+			}
+		}
+	})
+}
+
+func TestASpareCanTimeWhatBeganBeforeItWasNeeded(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.SetPeers([]*clock.Witness{&c.peers[0].Witness}, &c.peers[1].Witness)
+		began := c.beginLease()
+		c.peers[0].silent.Store(true)
+		asked := c.store.questions.Load()
+		if c.holds(began); c.store.questions.Load() == asked {
+			c.Error("the spare was asked in place of the store")
+		}
+		c.SetPeers([]*clock.Witness{&c.peers[1].Witness})
+		if !c.holds(began) {
+			c.Error("the lease has lapsed")
+		}
+	})
+}
+
 func TestANodeIsNoLongerAloneOnceAPeerIsBack(t *testing.T) {
 	inCourt(t, func(c *court) {
 		c.SetPeers(nil)

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -12,10 +13,10 @@ import (
 // A witness keeps nothing, and no takeover tells it anything. See model/frozen, and journal/a-lease-timed-by-a-witness.md.
 
 const (
-	// testimonyLife is longer than anything that a witness times.
-	testimonyLife = time.Minute
-	// testimonyGap is the least time between two readings that are kept. A lease can seem older by as much.
-	testimonyGap = 20 * time.Millisecond
+	// testimonyLife is longer than anything that a witness times, which is the longest lease.
+	testimonyLife = time.Hour + time.Minute
+	// testimonyGap is the least time between two readings that are kept, and oldGap that after oldAge. A lease can seem older by as much.
+	testimonyGap, oldGap, oldAge = 20 * time.Millisecond, time.Second, time.Minute
 	// plainFreeze is how far a witness must get ahead of this machine, between two readings, to show that this one was frozen.
 	plainFreeze = 2 * time.Second
 )
@@ -66,12 +67,23 @@ func (w *Witness) hear(t testimony) account {
 		if passed-w.Resolution > t.heard.Sub(last.asked)*12/10+plainFreeze {
 			w.thawed = t.heard
 		}
+		if len(w.kept) == cap(w.kept) {
+			w.kept = thinned(w.kept, t.told)
+		}
 		w.kept = append(w.kept, testimony{t.asked, t.told, max(t.heard, last.heard)})
 	}
-	for len(w.kept) > 1 && t.told.Sub(w.kept[0].told) > testimonyLife {
-		w.kept = w.kept[1:]
-	}
 	return account{w.kept, t, w.Resolution, w.thawed}
+}
+
+// thinned returns a copy of the readings that are still needed, with room for more.
+func thinned(all []testimony, now Instant) (kept []testimony) {
+	for _, t := range all {
+		age := now.Sub(t.told)
+		if age <= testimonyLife && (age <= oldAge || kept == nil || t.told.Sub(kept[len(kept)-1].told) >= oldGap) {
+			kept = append(kept, t)
+		}
+	}
+	return slices.Grow(kept, len(kept)/2)
 }
 
 // horizon returns the earliest instant of this machine that is known to have come less than age before the last answer.
