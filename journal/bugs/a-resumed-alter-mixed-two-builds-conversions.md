@@ -7,3 +7,9 @@
 - **Cost.** Such a job starts again when it passes from one of these builds to the other. The paused one is discarded once the table has changed.
 - **Wrong guesses.** That every conversion could start again. `TestOldUnfinishedJobsAreStillRead` requires an old job to be resumed.
   And that conversions to binary types were unchanged. `'a@b'` in a `swe7` column lost its last byte in the rows that the earlier build had converted.
+
+## Again, and the end of the list
+
+An independent tester drained a node of 0.3.0 during `MODIFY at DATE`. Of 500,000 equal values, 147,238 became one day and the rest the next: this release rounds, and nobody had added that to the list of corrected conversions.
+The list is now deleted. A job that converts, computes or checks values names its release, so another release starts it again. `TestNoRewriteResumesAnotherReleasesJob` replaces the seven tests of the list's entries, which this page and others name.
+The cost is that every such job which is under way in a roll starts again, once. Building an index on plain columns still resumes.

@@ -17,7 +17,6 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/job"
 )
@@ -157,18 +156,12 @@ func (b *build) kind() string {
 	return "check"
 }
 
-// settings returns all of the session that the build's result depends on.
+// settings returns all that the build's result depends on, besides its table. Any release may convert or compute some value otherwise.
 func (b *build) settings(ctx *sql.Context) any {
 	if b.reshaper == nil && b.confirmer == nil && !b.evaluatesChecks() {
 		return nil
-	} else if b.reshaper != nil && b.reshaper.mayKeepValues() {
-		return []any{conversionSettingsOf(ctx), "corrected for local values"}
-	} else if zone.Of(ctx) != nil && b.to.bound.Load().unkeyed != nil { // earlier builds computed those in UTC
-		return []any{conversionSettingsOf(ctx), "corrected for offsets"}
-	} else if b.reshaper != nil && b.reshaper.correction() != "" { // so no earlier build's job is resumed
-		return []any{conversionSettingsOf(ctx), b.reshaper.correction()}
 	}
-	return conversionSettingsOf(ctx)
+	return []any{conversionSettingsOf(ctx), version.Release}
 }
 
 // describe says what a statement must have in common with this one to resume its job. The new indexes have no IDs yet.

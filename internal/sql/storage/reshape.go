@@ -68,57 +68,6 @@ func (s *reshaper) preserve(changed map[row.ColumnID]bool, stale bool) error {
 	return nil
 }
 
-// mayKeepValues reports whether some generated value may be kept, which earlier builds computed again.
-func (s *reshaper) mayKeepValues() bool {
-	return slices.ContainsFunc(s.to.generatedColumns, func(i int) bool { return s.intact[i] && s.to.bound.Load().local[i] })
-}
-
-// correction names the latest change to how some value of the rewrite is converted. It is empty if all builds agree.
-func (s *reshaper) correction() (name string) {
-	evaluated := s.evaluatedDefaults()
-	for i, e := range s.to.bound.Load().parenthesised {
-		if s.sources[i] < 0 { // each build converts even a constant by its own rules
-			evaluated[i] = e
-		}
-	}
-	for i, e := range evaluated {
-		if expr.SpellsAnew(e, s.to.schema[i].Type) {
-			return "corrected for digits"
-		}
-	}
-	for _, e := range evaluated {
-		if s.to.bound.Load().rederived[e] == version.DecodedLiterals {
-			return "corrected for literals of bytes"
-		}
-	}
-	for i, c := range s.to.schema {
-		if s.converts[i] && expr.StoresAnew(s.from.schema[s.sources[i]].Type, c.Type) ||
-			evaluated[i] != nil && expr.ConvertsAnew(evaluated[i], c.Type) {
-			return "corrected for assignments"
-		}
-	}
-	for i, e := range evaluated {
-		if t := s.to.schema[i].Type; expr.Corrected(e, t) || expr.CorrectedAgain(e, t) || expr.MayMixNarrowText(e) || s.to.bound.Load().rederived[e] != 0 {
-			return "corrected for defaults"
-		}
-	}
-	for i, c := range s.to.schema {
-		if !s.converts[i] {
-			continue
-		}
-		from, to := s.from.schema[s.sources[i]].Type, c.Type
-		switch {
-		case types.IsBit(to), types.IsJSON(to):
-			return "corrected for fractions and members"
-		case types.IsText(to) && (types.IsBit(from) || types.IsFloat(from)):
-			return "corrected for bits and floats"
-		case types.IsEnum(to), types.IsSet(to), types.IsBinaryType(to):
-			name = "corrected"
-		}
-	}
-	return name
-}
-
 // reshape may be called from several goroutines at once, unless it numbers the rows.
 func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, rowNumber int, blobs row.Blobs) (sql.Row, error) {
 	old, err := s.from.decodeWhole(ctx, s.from.zone(ctx), stored, blobs)
