@@ -11,5 +11,5 @@
 ## Again, and the end of the list
 
 An independent tester drained a node of 0.3.0 during `MODIFY at DATE`. Of 500,000 equal values, 147,238 became one day and the rest the next: this release rounds, and nobody had added that to the list of corrected conversions.
-The list is now deleted. A job that converts, computes or checks values names its release, so another release starts it again. `TestNoRewriteResumesAnotherReleasesJob` replaces the seven tests of the list's entries, which this page and others name.
-The cost is that every such job which is under way in a roll starts again, once. Building an index on plain columns still resumes.
+The list is now deleted. A job that converts, computes or checks values names its release, so another release starts it again. `TestNoConversionResumesAnotherReleasesJob` replaces the seven tests of the list's entries, which this page and others name.
+The cost is that every such job which is under way in a roll starts again, once. One that only copies values, or widens whole numbers, still resumes: our first fix restarted that too, and the test of old buckets caught it.

@@ -208,10 +208,10 @@ func (s *sitting) proceed(ctx context.Context) time.Duration {
 	if left := witnessPatience - time.Since(s.asked); len(s.open) > 0 && left > 0 {
 		return left
 	}
-	w := s.store
-	for _, peer := range *s.peers.Load() {
+	w, peers := s.store, *s.peers.Load()
+	for _, peer := range peers {
 		left := witnessPatience - time.Since(peer.askedAt)
-		if peer.failed {
+		if peer.failed || slices.ContainsFunc(peers, peer.isFarSlowerThan) {
 			continue
 		} else if peer.asking == 0 {
 			w = peer
@@ -252,6 +252,9 @@ func (s *sitting) put(ctx context.Context, q *Question, w *Witness) {
 // takeIn lets an answer stand for those to all earlier questions.
 func (s *sitting) takeIn(a answer) {
 	a.from.asking, a.from.failed = a.from.asking-1, a.err != nil
+	if a.err == nil {
+		a.from.trip = max(a.last.heard.Sub(a.last.asked), a.from.trip*7/8)
+	}
 	switch {
 	case a.to == nil || a.to.Answered():
 	case a.err != nil:

@@ -153,6 +153,20 @@ func TestASpareCanTimeWhatBeganBeforeItWasNeeded(t *testing.T) {
 	})
 }
 
+func TestASlowPeerIsAskedOnlyIfTheQuickOneIsSilent(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.peers[0].trip.Store(int64(40 * time.Millisecond))
+		began, asked := c.beginLease(), time.Now()
+		if !c.holds(began) || time.Since(asked) > 5*time.Millisecond {
+			c.Errorf("the answer took %v", time.Since(asked))
+		}
+		c.peers[1].silent.Store(true)
+		if !c.holds(began) || c.store.questions.Load() > 0 {
+			c.Error("the slow peer did not vouch for the lease")
+		}
+	})
+}
+
 func TestANodeIsNoLongerAloneOnceAPeerIsBack(t *testing.T) {
 	inCourt(t, func(c *court) {
 		c.SetPeers(nil)

@@ -35,6 +35,14 @@ type Witness struct {
 	asking  int
 	askedAt time.Time
 	failed  bool
+	trip    time.Duration // the longest of late
+}
+
+// isFarSlowerThan reports whether another witness should be asked instead, since every statement waits for the answer.
+func (w *Witness) isFarSlowerThan(other *Witness) bool {
+	const slack = 5 * time.Millisecond
+	answers := other.trip > 0 && !other.failed && (other.asking == 0 || time.Since(other.askedAt) < witnessPatience)
+	return answers && w.trip > 2*other.trip+slack
 }
 
 // testimony says that a witness's clock read told, at some moment between two readings of this machine's.

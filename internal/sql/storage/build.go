@@ -160,6 +160,8 @@ func (b *build) kind() string {
 func (b *build) settings(ctx *sql.Context) any {
 	if b.reshaper == nil && b.confirmer == nil && !b.evaluatesChecks() {
 		return nil
+	} else if b.reshaper != nil && !b.evaluatesChecks() && b.reshaper.onlyCopies() {
+		return conversionSettingsOf(ctx)
 	}
 	return []any{conversionSettingsOf(ctx), version.Release}
 }

@@ -68,6 +68,16 @@ func (s *reshaper) preserve(changed map[row.ColumnID]bool, stale bool) error {
 	return nil
 }
 
+// onlyCopies reports whether every value stays as it is, or is a whole number that stays exact. No two releases differ in that.
+func (s *reshaper) onlyCopies() bool {
+	for i, c := range s.to.schema {
+		if s.sources[i] < 0 || s.converts[i] && !(types.IsInteger(s.from.schema[s.sources[i]].Type) && (types.IsInteger(c.Type) || types.IsDecimal(c.Type))) {
+			return false
+		}
+	}
+	return len(s.to.generatedColumns) == 0
+}
+
 // reshape may be called from several goroutines at once, unless it numbers the rows.
 func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, rowNumber int, blobs row.Blobs) (sql.Row, error) {
 	old, err := s.from.decodeWhole(ctx, s.from.zone(ctx), stored, blobs)

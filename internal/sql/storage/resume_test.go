@@ -10,7 +10,7 @@ import (
 )
 
 // Earlier releases described a rewrite by the session's settings, and by a list of the conversions that they had corrected.
-func TestNoRewriteResumesAnotherReleasesJob(t *testing.T) {
+func TestNoConversionResumesAnotherReleasesJob(t *testing.T) {
 	ctx := sql.NewEmptyContext()
 	withColumn := func(t sql.Type) *layout {
 		l := &layout{schema: sql.Schema{{Type: t}}}
@@ -21,8 +21,14 @@ func TestNoRewriteResumesAnotherReleasesJob(t *testing.T) {
 	for _, from := range all {
 		for _, to := range all {
 			b := &build{reshaper: &reshaper{from: withColumn(from), to: withColumn(to), sources: []int{0}, converts: []bool{true}}}
-			if digestOf(b.settings(ctx)) != digestOf([]any{conversionSettingsOf(ctx), version.Release}) {
-				t.Errorf("a job from %v to %v does not name its release", from, to)
+			b.to = b.reshaper.to
+			named := digestOf(b.settings(ctx)) == digestOf([]any{conversionSettingsOf(ctx), version.Release})
+			if named == (from == types.Int64 && to == types.Int64) {
+				t.Errorf("from %v to %v, a job names its release: %v", from, to, named)
+			}
+			b.reshaper.sources[0] = -1
+			if digestOf(b.settings(ctx)) == digestOf(conversionSettingsOf(ctx)) {
+				t.Errorf("a job that adds a column of %v does not name its release", to)
 			}
 		}
 	}
