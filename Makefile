@@ -7,7 +7,7 @@ GO_TEST := go test -vet=off -tags $(TAGS),invariants
 export CGO_ENABLED := 0
 export GOFLAGS += -gcflags=all=-dwarf=false
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools|Programs|Feed.*|MovingIn.*)$$
-LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTheStore|AnAccountThatKeepsEndingNodesIsHeldOff|ALoneNodeThatWasFrozenAnswersNothingStale|Smoke|Seasons)$$
+LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTheStore|AnAccountThatKeepsEndingNodesIsHeldOff|ALoneNodeThatWasFrozen.*|Smoke|Seasons)$$
 AZURITE := bin/azurite/node_modules/.bin/azurite-blob
 STORES := bin/versitygw bin/minio/bin/minio bin/fake-gcs-server $(AZURITE)
 

@@ -2,11 +2,14 @@ package test
 
 import (
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/lab/localcluster"
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
@@ -80,6 +83,21 @@ func TestALoneNodeThatWasFrozenAnswersNothingStale(t *testing.T) {
 	wantNothingStale(t, first, r.Path("clock"), readProbes, func() {
 		execute(t, clustertest.Connect(t, clustertest.StartNode(t, r, "second").MySQL, "shop"), "UPDATE stock SET n = 2")
 	})
+}
+
+func TestALoneNodeThatWasFrozenDeniesNoNewAccount(t *testing.T) {
+	t.Parallel()
+	r := clustertest.Start(t)
+	first := clustertest.StartNode(t, r, "first", "--clock-file", r.Path("clock"))
+	execute(t, clustertest.Connect(t, first.MySQL, ""), frozenShop)
+	wantNothingStale(t, first, r.Path("clock"), []thawProbe{{"root", "DO 0", "SET @a = 0"}}, func() {
+		execute(t, clustertest.Connect(t, clustertest.StartNode(t, r, "second").MySQL, ""), "CREATE USER newcomer")
+	})
+	client, _ := sql.Open("mysql", "newcomer@tcp("+first.MySQL+")/")
+	defer client.Close()
+	if denied, ok := errors.AsType[*mysql.MySQLError](client.Ping()); ok && denied.Number == 1045 {
+		t.Error(denied)
+	}
 }
 
 func TestClusterOutlastsAFrozenOwnerWithNothingStale(t *testing.T) {

@@ -51,16 +51,24 @@ func (c *client) authenticate(who claim, unsynced error) error {
 	if state := c.encryption(); state != nil {
 		p.login.Encrypted, p.login.Cipher = true, tls.CipherSuiteName(state.CipherSuite)
 	}
-	if err := c.server.cfg.Logins.Attempt(c.closed, p.login.User, host, p.demand); err != nil {
-		return err
+	before := account.Match(p.grants, p.login.User, host)
+	denied := c.server.cfg.Logins.Attempt(c.closed, p.login.User, host, p.demand)
+	if denied != nil && !sqlerr.AccessDenied.Is(denied) {
+		return denied
 	}
 	// A client chooses when to send its password, and could hold it back until ALTER USER had returned.
 	if unsynced == nil {
 		unsynced = c.server.cfg.Engine.SyncForLogin(c.closed)
 	}
-	if unsynced != nil {
+	now := account.Match(p.grants, p.login.User, host)
+	if denied != nil && (unsynced != nil || now != nil && (before == nil || !account.StillProves(now, before))) {
+		// Pools take 1045 for final. A stranger is not told the cause.
+		return sqlerr.NotCommitted.New("This node's accounts were not up to date; log in again")
+	} else if denied != nil {
+		return denied
+	} else if unsynced != nil {
 		return sqlerr.Translate(unsynced)
-	} else if now := account.Match(p.grants, p.login.User, host); now == nil || !account.StillProves(p.proven, now) {
+	} else if now == nil || !account.StillProves(p.proven, now) {
 		return sqlerr.AccessDenied.New("Access denied for user '%s': the account changed during the login", p.login.User)
 	} else if now.Locked {
 		return sqlerr.Code{Number: 3118, State: "HY000"}.New("Access denied for user '%s'@'%s'. Account is locked.", p.login.User, host)
