@@ -78,11 +78,12 @@ func onLoopback(id rpc.ID) bool {
 // timekeeperLoop has peers of other zones asked, as they share no host with this node. Those of its own are spares until there is no other.
 func (c *Cluster) timekeeperLoop() {
 	var near, far []*timekeeper
+	panel := clock.PanelOf(c.env.Clock)
 	sameMachine := map[rpc.ID]bool{}
 	for more := true; more; more = clock.Sleep(c.running, c.cfg.FailureTimeout/8) == nil {
 		nearIDs, farIDs := c.timekeeperCandidates()
 		near, far = c.refill(near, nearIDs, sameMachine), c.refill(far, farIDs, sameMachine)
-		if panel := clock.PanelOf(c.env.Clock); len(far) > 0 {
+		if len(far) > 0 {
 			panel.SetPeers(witnessesOf(far), witnessesOf(near)...)
 		} else {
 			panel.SetPeers(witnessesOf(near))

@@ -143,7 +143,8 @@ func TestASpareCanTimeWhatBeganBeforeItWasNeeded(t *testing.T) {
 		began := c.beginLease()
 		c.peers[0].silent.Store(true)
 		asked := c.store.questions.Load()
-		if c.holds(began); c.store.questions.Load() == asked {
+		c.holds(began)
+		if c.store.questions.Load() == asked {
 			c.Error("the spare was asked in place of the store")
 		}
 		c.SetPeers([]*clock.Witness{&c.peers[1].Witness})
