@@ -380,7 +380,8 @@ func TestAnInterruptedChangeOfDatabasesOrAccountsDoesNotClaimToBeUndone(t *testi
 func TestKillQueryDoesNotFailARollback(t *testing.T) {
 	withSlowLog(t, func(l *slowLog) {
 		s, other := l.connect("use d", "set varve_durable_reads = 0", "begin"), l.connect()
-		l.start(l.connect("use d"), "update t set n = 1 where id = 1")
+		written := l.start(l.connect("use d"), "update t set n = 1 where id = 1")
+		defer func() { <-written }()
 		l.must(s, "select n from t where id = 1 for update")
 		reply := l.start(s, "rollback")
 		if len(reply) > 0 {
