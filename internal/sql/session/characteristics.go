@@ -58,23 +58,37 @@ func (tx *txnManager) asksReadCommitted() bool {
 	return tx.vars.ReadCommitted
 }
 
-// applyCharacteristic sets @@transaction_isolation or the like, for the session or for the next transaction alone. An open transaction keeps its own.
-func (st *setter) applyCharacteristic(ctx *sql.Context, x assignment, onlyNext bool, before *firstValues) error {
-	next, sessions := &st.tx.next.readCommitted, &st.vars.ReadCommitted
-	if strings.HasSuffix(x.name, "read_only") {
-		next, sessions = &st.tx.next.readOnly, &st.vars.ReadOnly
+// characteristicNamed returns a characteristic of the next transaction, and that of the session.
+func (st *setter) characteristicNamed(name string) (next **bool, sessions *bool) {
+	if strings.HasSuffix(name, "read_only") {
+		return &st.tx.next.readOnly, &st.vars.ReadOnly
 	}
-	switch begun := st.tx.begun(); {
-	case onlyNext && (begun || st.run.enclosed):
+	return &st.tx.next.readCommitted, &st.vars.ReadCommitted
+}
+
+// applyToNext sets @@transaction_isolation or the like for the next transaction alone. The session's variable checks and
+// decodes the value. That goes by both of its names, so it takes the assignments to both.
+func (st *setter) applyToNext(ctx *sql.Context, aliases []assignment) error {
+	if st.tx.begun() || st.run.enclosed {
 		return errInTransaction
-	case onlyNext: // the session's variable checks and decodes the value
-		var own firstValues
-		err := st.apply(ctx, x, &own)
-		*next = new(*sessions)
-		st.vars.Swap(own)
-		st.run.Add(rerun.Unrepeatable)
-		return err
-	case !begun:
+	}
+	st.run.Add(rerun.Unrepeatable)
+	var own firstValues
+	defer func() { st.vars.Swap(own) }()
+	for _, x := range aliases {
+		if err := st.apply(ctx, x, &own); err != nil {
+			return err
+		}
+	}
+	next, sessions := st.characteristicNamed(aliases[0].name)
+	*next = new(*sessions)
+	return nil
+}
+
+// applyCharacteristic sets one for the session. An open transaction keeps its own.
+func (st *setter) applyCharacteristic(ctx *sql.Context, x assignment, before *firstValues) error {
+	switch next, sessions := st.characteristicNamed(x.name); {
+	case !st.tx.begun():
 		*next = nil
 	case *next == nil && !st.run.replaying:
 		*next = new(*sessions)

@@ -75,8 +75,11 @@ func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValu
 			wasOff := !st.vars.Autocommit
 			if x.scope == sqlparser.SetScope_Global {
 				err = variable.Global{Name: settings[i].name, Value: settings[i].value, ToDefault: x.toDefault}.AddTo(ctx, globals)
+			} else if x.scope == parse.NextTransaction && parse.IsCharacteristic(x.name) {
+				err = st.applyToNext(ctx, settings)
+				break
 			} else if x.scope != sqlparser.SetScope_User && parse.IsCharacteristic(x.name) {
-				err = st.applyCharacteristic(ctx, settings[i], x.scope == parse.NextTransaction, before)
+				err = st.applyCharacteristic(ctx, settings[i], before)
 			} else {
 				err = st.apply(ctx, settings[i], before)
 			}
