@@ -9,12 +9,35 @@ import (
 	"testing"
 )
 
-// beyondMySQL are the errors that say nothing of a statement's values. Varve may then answer.
-var beyondMySQL = map[int]string{
-	-1: "has crashed", 3024: "has run out of time", 1022: "has failed in a temporary table of its own",
-	1054: "does not see an outer column or an alias there", 1247: "takes no alias of an aggregate there",
-	1064: "has no such syntax", 1235: "does not support it", 1305: "has no such function",
-	1093: "lets no write read its table", 1443: "lets no write read its table through a view",
+// limit is an error of MySQL's that says nothing of a statement's values. Varve may then answer.
+type limit struct {
+	code               int
+	message, statement string // patterns
+	why                string
+}
+
+var beyondMySQL = []limit{
+	{-1, ``, ``, "has crashed"},
+	{3024, ``, ``, "has run out of time"},
+	{1022, `duplicate key in table '.*#sql`, ``, "has failed in a temporary table of its own"},
+	{1054, `in '(having|order) clause'`, ``, "does not see an outer column or an alias there"},
+	{1247, `forward reference in item list`, ``, "takes no alias of an aggregate there"},
+	{1064, "near 'select .*`", `\bv\d`, "cannot parse its own text of a view"},
+	{1064, `near '\)`, `json_value\(json_array\([^()]*\)\)`, "wants a path for JSON_VALUE"},
+	{1235, `ALL/ANY/SOME/IN subquery .* contained window functions`, ``, "takes no window function in that subquery"},
+	{1305, `\.(distance|is_binary|\w*vec\w*) does not exist`, ``, "has no such function"},
+	{1093, ``, `^(update|delete|insert|replace)`, "lets no write read its table"},
+	{1443, ``, `^(update|delete|insert|replace)`, "lets no write read its table through a view"},
+}
+
+// limitMet returns the reason why MySQL has not answered, or "".
+func limitMet(st statement, theirs answer) string {
+	for _, l := range beyondMySQL {
+		if l.code == theirs.code() && regexp.MustCompile(l.message).MatchString(theirs.err.Error()) && regexp.MustCompile(l.statement).MatchString(st.String()) {
+			return l.why
+		}
+	}
+	return ""
 }
 
 // checkWithMySQL reports whether the statement can be run again. If MySQL differs then we are wrong, unless there is evidence about this very case.
@@ -64,8 +87,8 @@ func (r *trial) settle(db *schema, st statement, ours, theirs answer) string {
 		return "same"
 	case theirs.err != nil && ours.err != nil:
 		return "fails too, with another error"
-	case beyondMySQL[theirs.code()] != "":
-		return beyondMySQL[theirs.code()]
+	case limitMet(st, theirs) != "":
+		return limitMet(st, theirs)
 	case theirs.code() == 1052 && qualifiedInHaving.MatchString(theirs.err.Error()):
 		return "finds a qualified column ambiguous in HAVING if it is selected twice"
 	case bothRaise(r.mySQL.ask, r.unoptimized.ask, db, st, theirs), bothRaise(r.unoptimized.ask, r.mySQL.ask, db, st, ours):
@@ -135,7 +158,7 @@ var (
 // bothRaise reports whether the error that one side has for a statement comes from a part of
 // it for which the second side has it too, once it must evaluate that for each row of its tables.
 func bothRaise(first, second func(statement) answer, db *schema, st statement, other answer) (found bool) {
-	if other.err == nil || isFault(other) || beyondMySQL[other.code()] != "" {
+	if other.err == nil || isFault(other) || slices.ContainsFunc(beyondMySQL, func(l limit) bool { return l.code == other.code() }) {
 		return false
 	}
 	roots := append(each(db.views, func(v view) *node { return v.node }), st.node)
