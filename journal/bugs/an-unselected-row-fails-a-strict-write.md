@@ -15,7 +15,8 @@
 ## Text as a join's key
 
 - **How it showed.** `UPDATE meta JOIN post ON post.id = meta.value` got 1292 if any value was no number. MySQL looks such text up in silence, and judges it only beside a row that it has found.
-- **Fix.** In a write, an equality of one table's text with another's indexed integer has a silent half, which serves as the key, and a half that judges the matches (`bind/textkey.go`). So no plan changes the outcome. MySQL refuses such a write if it chooses not to use the index.
+- **Fix.** In a write's `WHERE` or `ON`, a top-level equality of one table's text with another's indexed integer has a silent half, which serves as the key, and a half that judges the matches (`bind/textkey.go`). So no plan changes the outcome. MySQL refuses such a write if it chooses not to use the index.
+- **Wrong guess.** That any such equality could be split. Under `NOT` it is no key, and the write then took a row that MySQL fails on.
 - **Test.** `as-in-mysql.txt`.
 - **Cost.** Such a join converts the text of each match twice.
 - **Still open.** The same was tried for `IN`, and undone: a subquery is hashed only if its test is all equalities, so `NOT IN` would have compared every pair of rows. A view's bad value also fails a write that joins by it, or that guards it with `IF`, since Varve computes it for every row. No fix was tried for that. See `test/knownbugs/testdata/sql/bad-join-key-fails-a-write.txt`.

@@ -29,7 +29,7 @@ func (b *binder) scalar(s *scope, ast sqlparser.Expr) expr.Expr {
 }
 
 func (b *binder) translator(s *scope) translator {
-	return translator{b.contexts, func(ast sqlparser.Expr) expr.Expr { return b.scalar(s, ast) }, b.compareValues}
+	return translator{b.contexts, func(ast sqlparser.Expr) expr.Expr { return b.scalar(s, ast) }}
 }
 
 // stopIfKilled belongs in every step that a statement can repeat at will, since many search a list that grows with it.

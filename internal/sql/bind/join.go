@@ -30,12 +30,13 @@ func (b *binder) join(s *scope, ast *sqlparser.JoinTableExpr, before tables) (pl
 		pairs = b.commonColumns(left, right, ast.Condition.Using)
 		s.meanings.noteJoin(ast, pairs)
 		for _, pair := range pairs {
-			join.On = append(join.On, must(b.compareValues(expr.Equal, b.use(s, pair[0]), b.use(s, pair[1]))))
+			join.On = append(join.On, must(b.build.Compare(expr.Equal, b.use(s, pair[0]), b.use(s, pair[1]))))
 		}
 	} else if ast.Condition.On != nil {
 		join.On = conjuncts(b.condition(s.inner(both), inOn, ast.Condition.On))
 	}
 	b.noteEqualities(join.On)
+	join.On = b.withTextKeys(join.On)
 
 	if is("left") || is("right") || is("full") {
 		join.Kind = plan.LeftJoin

@@ -18,7 +18,6 @@ type translator struct {
 	*contexts
 	// operand binds a part of an expression. It panics with a failure.
 	operand func(sqlparser.Expr) expr.Expr
-	compare func(op expr.Op, left, right expr.Expr) (expr.Expr, error)
 }
 
 func unknownSyntax(e sqlparser.SQLNode) error {
@@ -129,7 +128,7 @@ func (t translator) comparison(e *sqlparser.ComparisonExpr) (expr.Expr, error) {
 	default:
 		if op, ok := comparisons[operator]; ok {
 			pair := t.compared(e.Left, e.Right)
-			return t.compare(op, pair[0], pair[1])
+			return t.build.Compare(op, pair[0], pair[1])
 		}
 	}
 	return nil, unknownSyntax(e)
