@@ -161,7 +161,9 @@ func TestATableThatWasStampedForOneCorrectionIsRebuiltForTheNext(t *testing.T) {
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
 			f, _ := newFixtureAt(t, version.OldestServed)
+			f.exec("set sql_mode = ''") // a strict mode takes no new member that its character set lacks
 			f.exec("create table t (s text, m int as (month(s)) stored, l char(9) charset latin1, u char(9) charset utf8mb3, j json, d date, n int, f double, b bit(8), " + computed + ")")
+			f.exec("set sql_mode = default")
 			f.redescribe("t", func(table *catalog.Table) {
 				if (table.Semantics != before) != corrected { // or an earlier build would use it, or refuse it for nothing
 					t.Errorf("stamped %d", table.Semantics)
@@ -278,8 +280,10 @@ func TestOnlyATableWhoseValuesDependOnACorrectedConversionIsRebuilt(t *testing.T
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
 			f, _ := newFixtureAt(t, version.OldestServed)
+			f.exec("set sql_mode = ''") // a strict mode takes no new member that its character set lacks
 			f.exec("create table t (n int, fine datetime(6), coarse datetime, span time(3), d double, z float zerofill, fixed float(5, 2) zerofill, " +
 				"b varbinary(4), e enum('a', 'é') collate latin1_bin, " + computed + ")")
+			f.exec("set sql_mode = default")
 			f.redescribe("t", func(table *catalog.Table) {
 				table.Semantics = min(table.Semantics, version.CorrectedBytes)
 			})
