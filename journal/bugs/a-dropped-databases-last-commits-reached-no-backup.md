@@ -15,3 +15,7 @@ An independent tester replaced a database twice between two runs, before `varve 
 - **Cause.** Before the upgrade, a backup knows only the order in which databases were entered under a name. The last round entered the replaced database after its successor. Only databases that had no backup at all were kept from that.
 - **Fix.** Until the upgrade, no round enters a dropped database under a name that has passed to another. A run reports it, and the first run after the upgrade makes the round.
 - **Test.** `TestABackupOfRelease030EntersNoDatabaseAfterItsSuccessor`.
+
+The same tester lost the region while a replacement's first round was under way. `varve recover` gave the replaced database with status 0, because its last round had ended after the successor was entered, and so looked like proof that it still had the name.
+Before the upgrade, only a later commit under that name now counts as proof. So a database that gets its name back from one that was never copied is reported as outdated until it commits again.
+The test is `TestABackupOfRelease030NamesASuccessorWhoseFirstRoundWasCutShort`.

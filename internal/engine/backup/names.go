@@ -73,6 +73,13 @@ type holder struct {
 // mayHave reports whether its last round does not say that a name had passed to another.
 func (h holder) mayHave(name string) bool { return h.Naming == nil || h.Naming[name].Until() == End }
 
+// mayHaveLost reports whether nothing shows that it has had a name since a rival was entered. Without a Naming a later round does
+// not, since that may be its last, or under another name.
+func (h holder) mayHaveLost(name string, rival holder) bool {
+	return rival.entered > h.Periods.Until() ||
+		h.Naming == nil && rival.entered > h.entered && (h.Name != name || rival.entered > h.Latest.Archived.Time)
+}
+
 // isOutlivedBy reports whether another cluster's database had a name at the same time, and has a later commit.
 func (h holder) isOutlivedBy(other holder, name string) bool {
 	ignores := func(a, b holder) bool { return a.Naming[name].Until() == End && a.Naming[name].Hold(b.Periods.Until()) }
@@ -194,7 +201,7 @@ func lastHolder(name string, found, unfinished []holder) (Found, error) {
 	}
 	result := Found{Manifest: last.Manifest}
 	if last.Naming[name] != nil && last.Naming[name].Until() != End ||
-		slices.ContainsFunc(unfinished, func(h holder) bool { return h.entered > last.Periods.Until() }) {
+		slices.ContainsFunc(unfinished, func(h holder) bool { return last.mayHaveLost(name, h) }) {
 		result.Outdated = Outdated(name, last.id)
 	}
 	return result, nil

@@ -10,7 +10,9 @@ import (
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -256,4 +258,28 @@ func TestABackupOfRelease030EntersNoDatabaseAfterItsSuccessor(t *testing.T) {
 		recovers("shop", "after", "third")
 		recovers(replaced, "replaced", "second")
 	})
+}
+
+func TestABackupOfRelease030NamesASuccessorWhoseFirstRoundWasCutShort(t *testing.T) {
+	for _, handover := range []string{"replace", "drop and create", "two renames"} {
+		withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+			first := r.create("shop").ID().String()
+			r.backUp("shop", false)
+			later()
+			handovers[handover](r)
+			successor := r.open("shop").ID()
+			r.backUp("shop", false)
+			vault, _ := r.others.Load("")
+			r.must(vault.(objstore.Bucket).Delete(r.ctx, []string{backup.Prefix + layout.Manifest(successor, 1)}))
+			later()
+			if handover == "two renames" {
+				r.say("old", "still in use")
+			}
+			r.backUp(first, false)
+			got, err := r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: "shop", As: "x", At: backup.End})
+			if err != nil || len(got.Lacks) != 1 {
+				t.Errorf("after %s, it lacks %q: %v", handover, got.Lacks, err)
+			}
+		})
+	}
 }
