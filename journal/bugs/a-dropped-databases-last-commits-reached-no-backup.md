@@ -19,3 +19,10 @@ An independent tester replaced a database twice between two runs, before `varve 
 The same tester lost the region while a replacement's first round was under way. `varve recover` gave the replaced database with status 0, because its last round had ended after the successor was entered, and so looked like proof that it still had the name.
 Before the upgrade, only a later commit under that name now counts as proof. So a database that gets its name back from one that was never copied is reported as outdated until it commits again.
 The test is `TestABackupOfRelease030NamesASuccessorWhoseFirstRoundWasCutShort`.
+
+## A name that goes back (partly open)
+
+That tester's random model also gave a name back to its first holder, which then committed nothing. Before the upgrade, a recovery gave the interim holder, since that was entered last.
+
+- **Fix.** If the first holder was backed up under another name meanwhile, the name is refused. The test is `TestABackupOfRelease030GivesNoInterimHolderOfANameThatHasGoneBack`.
+- **Still open** otherwise: in that format, its next round looks just like a last round. To enter it again at each round would let a round that began before a replacement make the replaced database the last holder, so that was not built.

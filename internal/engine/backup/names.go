@@ -171,6 +171,9 @@ func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look L
 	if len(found) == 0 {
 		return Found{}, err
 	} else if at == End {
+		if err := s.checkNoneCameBack(ctx, name, found); err != nil {
+			return Found{}, err
+		}
 		return lastHolder(name, found, unfinished)
 	}
 	holding := slices.DeleteFunc(slices.Clone(found), func(h holder) bool { return !h.Periods.Hold(at) })
@@ -182,6 +185,27 @@ func (s *Store) Find(ctx context.Context, name string, at base.Timestamp, look L
 		return Found{}, fmt.Errorf("%w: it has no one database that is known to have been called %q at %v, so give an ID instead: it holds %s", ErrRefused, name, at, describe(found))
 	}
 	return Found{Manifest: known[0].Manifest}, nil
+}
+
+// checkNoneCameBack refuses a name if an earlier holder with no Naming has been backed up under another, and then under this one again.
+func (s *Store) checkNoneCameBack(ctx context.Context, name string, found []holder) error {
+	last := found[len(found)-1]
+	for _, h := range found[:len(found)-1] {
+		if h.Naming != nil || last.Naming != nil || h.Name != name || h.Periods.Until() <= last.entered {
+			continue
+		}
+		before, after, err := s.Around(ctx, h.Manifest, last.entered)
+		if err != nil {
+			return err
+		} else if before.Name != name || after.Name != name {
+			return errNoLastHolder(name, found)
+		}
+	}
+	return nil
+}
+
+func errNoLastHolder(name string, found []holder) error {
+	return fmt.Errorf("%w: it does not say which database was the last to be called %q, so give an ID instead: it holds %s", ErrRefused, name, describe(found))
 }
 
 func lastHolder(name string, found, unfinished []holder) (Found, error) {
@@ -197,7 +221,7 @@ func lastHolder(name string, found, unfinished []holder) (Found, error) {
 		}
 		return h.Naming != nil || last.Naming == nil && h.Periods.Until() > last.Periods.Until()
 	}) {
-		return Found{}, fmt.Errorf("%w: it does not say which database was the last to be called %q, so give an ID instead: it holds %s", ErrRefused, name, describe(found))
+		return Found{}, errNoLastHolder(name, found)
 	}
 	result := Found{Manifest: last.Manifest}
 	if last.Naming[name] != nil && last.Naming[name].Until() != End ||

@@ -283,3 +283,24 @@ func TestABackupOfRelease030NamesASuccessorWhoseFirstRoundWasCutShort(t *testing
 		})
 	}
 }
+
+func TestABackupOfRelease030GivesNoInterimHolderOfANameThatHasGoneBack(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.say("shop", "first")
+		for _, change := range []func(*rig){
+			func(*rig) {}, handovers["two renames"], func(r *rig) { r.must(r.Rename(r.ctx, "old", "", "shop", true)) },
+		} {
+			change(r)
+			later()
+			r.runBackup("", "", toTheEnd)
+			later()
+		}
+		request := lifecycle.RecoveryRequest{Database: "shop", As: "x", At: backup.End}
+		r.refused(second(r.Recover(r.ctx, request)), backup.ErrRefused)
+		r.must(r.System.Apply(r.ctx, system.Change{Finalise: version.Release040}))
+		r.runBackup("", "", toTheEnd)
+		r.must(second(r.Recover(r.ctx, request)))
+		r.says("x", "first")
+	})
+}
