@@ -9,3 +9,8 @@ A `SET` of constants runs on the client's node and needs no accounts, so no faul
 To change the error of every statement that uses no rows was rejected: before a transaction, "safe to retry" is true and useful.
 
 It saves such a `SET` its trip to the owner. Tests: `sql/session` TestNothingThatTrailsACommitSaysThatItIsSafeToRetry, and `sql/wire` TestAStoppingNodeRunsWhatTrailsACommit.
+
+## A regression: `GET_LOCK` was in doubt
+
+CI's promise check found a `GET_LOCK` that got 50002 in a planned move. It used no rows and followed its session's last commit, so it passed for part of that call. But taking a lock begins new work.
+It now gets 50001 again, and a `RELEASE_LOCK` still 50002. `TestNothingThatTrailsACommitSaysThatItIsSafeToRetry` has both.

@@ -40,10 +40,12 @@ const (
 	LocksForUpdate
 	// UsesNamedLocks calls GET_LOCK or a related function. Stored code that it runs is not looked into.
 	UsesNamedLocks
+	// TakesNamedLock calls GET_LOCK.
+	TakesNamedLock
 
 	walked // the clauses have been looked at
 
-	ofClauses = UsesRows | Locks | LocksForUpdate | UsesNamedLocks
+	ofClauses = UsesRows | Locks | LocksForUpdate | UsesNamedLocks | TakesNamedLock
 )
 
 // Is reports whether the statement has any of the traits. Its clauses are walked only if the answer depends on them, and then once.
@@ -172,7 +174,7 @@ func clauseTraits(ast sqlparser.Statement) (t Traits) {
 		case sqlparser.Lock:
 			t |= Locks.when(node.Type != "") | LocksForUpdate.when(ForUpdate(node))
 		case sqlparser.FuncExpr:
-			t |= UsesNamedLocks.when(slices.Contains(namedLockFunctions, node.Name.Lowered()))
+			t |= UsesNamedLocks.when(slices.Contains(namedLockFunctions, node.Name.Lowered())) | TakesNamedLock.when(node.Name.Lowered() == "get_lock")
 		}
 	})
 	return t

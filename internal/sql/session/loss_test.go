@@ -116,6 +116,8 @@ func TestNothingThatTrailsACommitSaysThatItIsSafeToRetry(t *testing.T) {
 	}{
 		{"set autocommit = 1", "ok 0", false},
 		{"select last_insert_id()", "error 50002", false},
+		{"select release_lock('a')", "error 50002", false},
+		{"select get_lock('a', 1)", "error 50001", false},
 		{"select * from t", "error 50002", true},
 		{"select * from t", "error 50001", false},
 	} {

@@ -20,14 +20,14 @@ func (s *Session) TrailsCommit(st *parse.Statement) bool {
 	return s.underway.committed && (s.underway.samePacket || s.onlyTidies(st))
 }
 
-// onlyTidies reports whether a statement is outside any transaction, and neither uses rows nor begins one.
+// onlyTidies reports whether a statement is outside any transaction, and neither uses rows nor begins any work, as GET_LOCK does.
 func (s *Session) onlyTidies(st *parse.Statement) bool {
 	if open, _ := s.InTransaction(); open {
 		return false
 	} else if end, ends := st.AST.(*parse.End); ends {
 		return !end.Chain
 	}
-	return setsOnlyConstants(st) || !st.Is(parse.UsesRows|parse.Administers) && !bind.HasStoredCall(s.template, st.AST)
+	return setsOnlyConstants(st) || !st.Is(parse.UsesRows|parse.Administers|parse.TakesNamedLock) && !bind.HasStoredCall(s.template, st.AST)
 }
 
 // behindCommit returns the error of a statement that trails a commit. A conflict is left as MySQL would give it.
