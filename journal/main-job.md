@@ -306,3 +306,22 @@ No cost shows above that noise. Against 0.3.0's one quiet run, the `CALL` takes 
 | | 8039ff17 | 4,989-5,010 | 164-188 | 980-1,001 |
 
 The rate held. A `CALL` takes about 8% more CPU, and the others about 3%. Which fix costs that was not traced.
+
+## The figures of release 0.4.0
+
+`scripts/bench-figures main` ran three times on 32 idle cores, in turn on 85356c08 and on 9c3e3984, which adds the last fixes to the path of commits. Each owner had a drained peer as its witness. Every audit balanced.
+Of about 1,450 and 1,800 CPU-seconds in a run, the host withheld 109, 43 and 55, and then 3, 62 and 65.
+
+| case | p99 before, ms | after | CPU for a commit before, µs | after |
+|---|---|---|---|---|
+| `--tries 3` | 388, 308, 320 | 309, 292, 324 | 1,180, 1,189, 1,209 | 1,186, 1,178, 1,188 |
+| 100 tenants | 469, 348, 464 | 336, 573, 383 | 1,207, 1,214, 1,268 | 1,190, 1,247, 1,246 |
+| `--sale call` | 182, 171, 178 | 165, 177, 177 | 975, 963, 984 | 932, 942, 974 |
+| `--sale packet` | 497, 177, 1,270 | 203, 1,407, 226 | 1,076, 1,070, 1,085 | 1,073, 1,086, 1,085 |
+| `locked` | 6,947, 7,856, 7,664 | 434, 1,375, 11,436 | 1,186, 1,178, 1,215 | 1,085, 1,125, 1,275 |
+| `pipelined` | 328, 182, 173 | 165, 168, 186 | 1,121, 1,121, 1,140 | 1,119, 1,127, 1,114 |
+| `--workload sales` | | 161, 165, 160 | | 856, 877, 839 |
+| no peer, 4,000 connections | | 727, 758, 746 | | 819, 877, 806 |
+
+The last fixes cost nothing that these runs show. **But `locked` and `--sale packet` have a far worse p99 than release 0.3.0**, where they had 159 to 184 ms. We had timed [witnesses](a-lease-timed-by-a-witness.md) only on other cases.
+The cooler sales keep a p99 of about 170 ms in most runs, so the queue is at the hottest row. It is locked 195 times a second, and each statement of its holder now waits for a witness. That is our reading; it was not traced.
