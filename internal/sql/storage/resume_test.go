@@ -26,7 +26,11 @@ func TestNoConversionResumesAnotherReleasesJob(t *testing.T) {
 			if named == (from == types.Int64 && to == types.Int64) {
 				t.Errorf("from %v to %v, a job names its release: %v", from, to, named)
 			}
-			b.reshaper.sources[0] = -1
+			b.to.generatedColumns = []int{0}
+			if digestOf(b.settings(ctx)) == digestOf(conversionSettingsOf(ctx)) {
+				t.Errorf("a job that computes a column of %v does not name its release", to)
+			}
+			b.to.generatedColumns, b.reshaper.sources[0] = nil, -1
 			if digestOf(b.settings(ctx)) == digestOf(conversionSettingsOf(ctx)) {
 				t.Errorf("a job that adds a column of %v does not name its release", to)
 			}

@@ -35,7 +35,7 @@ func TestNothingIsWrittenBehindAUseThatAFaultHasFailed(t *testing.T) {
 	r.store.SetFaults(simstore.Faults{})
 
 	observer = r.dial("root@/d").must(strayInsert)
-	forced.expectAhead("[1] [1]", "select 1", "select count(*) from t")
+	forced.expectAhead("ok [1] [1]", "set varve_store_timeout = 30", "select 1", "select count(*) from t")
 	forced.expectAhead("50001", "drop table t")
 	careful.expectAhead("ok ok ok", "set varve_store_timeout = 30", "use d", strayInsert)
 	observer.expect("(2)", "select count(*) from t")
