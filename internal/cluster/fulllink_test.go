@@ -46,20 +46,23 @@ func TestNothingCommitsAfterKillHasReturned(t *testing.T) {
 }
 
 // insertBesideAStop returns the outcome of an insert that has committed on b, which then stops while so many results fill its link.
-func insertBesideAStop(t *testing.T, results int) string {
+// The link widens once the stop has lasted for narrowFor.
+func insertBesideAStop(t *testing.T, results int, narrowFor time.Duration) string {
 	r := newRig(t, nil)
 	writer := r.dial("c", "root@/d").must("select * from t")
 	defer r.fillLink(results, "select repeat('a', 200000) from t where id = 1")()
 	ended := writer.start("insert into t values (2, 20)")
 	reader := r.dial("b", "root@/d")
 	eventually(t, "it has committed", func() bool { return reader.run("select count(*) from t") == "(2)" })
+	link := r.nodes["b"].inbound
+	defer time.AfterFunc(narrowFor, func() { link.Narrow(0) }).Stop()
 	r.nodes["b"].Close()
 	r.nodes["b"].inbound.Reject() // the process has gone, with whatever it had yet to send
 	return <-ended
 }
 
 func TestAStoppingOwnerDeliversItsLastReplies(t *testing.T) {
-	if got := insertBesideAStop(t, 5); got != "ok" {
+	if got := insertBesideAStop(t, 5, 6*time.Second); got != "ok" {
 		t.Errorf("the insert gave %s", got)
 	}
 }

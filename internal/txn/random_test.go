@@ -173,7 +173,17 @@ func (w *wishes) ask(f *fuzzer, key string, request func() error) error {
 	return err
 }
 
-// end follows the release of all of a transaction's locks. A restart keeps them, unless it has lost a deadlock.
+// restart counts every earlier request as granted from now on. The next attempt keeps its locks, and may take any other of those at a plain read.
+func (w *wishes) restart(f *fuzzer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, asked := range w.open[f] {
+		if asked.granted.IsZero() {
+			asked.granted = time.Now()
+		}
+	}
+}
+
 func (w *wishes) end(f *fuzzer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -465,10 +475,8 @@ func fuzzWith(w *world, seed uint64, with fuzzOptions) {
 				}
 				err := record(f)
 				for ; Restartable(err); err = record(f) {
+					wanted.restart(f)
 					f.txn.Restart()
-					if errors.Is(err, ErrDeadlock) {
-						wanted.end(f)
-					}
 				}
 				wanted.end(f)
 				if err != nil {

@@ -8,5 +8,5 @@ An independent tester found this. A worker's `SKIP LOCKED` passed a job that was
 - **Cost.** A map entry for each skipped key, up to 4,096 for a statement. Beyond that, a replay can still give 1213.
 - **Wrong guesses.** One set of keys for the transaction would have hidden a row from the later statement that took it.
 
-A review also found that the oracle of `TestRandomTransactionsThatSkipLockedRowsMissNoOthers` excused any key that another had asked to lock. It now excuses a key only if that request had been granted when the step ended, and forgets the keys of a deadlock's loser.
-Any other restart keeps its locks, and its client's insert is still open, so those keys are rightly skipped. Promise 11 now states the exemption, which had been only in the page on sessions.
+A review also found that the oracle of `TestRandomTransactionsThatSkipLockedRowsMissNoOthers` excused any key that another had asked to lock. It now excuses a key only if that request had been granted when the step ended.
+We first had it forget the keys of a deadlock's loser too. But a restart keeps its locks or takes them again, even at a plain read, so those keys are rightly skipped. Promise 11 now states the exemption, which had been only in the page on sessions.

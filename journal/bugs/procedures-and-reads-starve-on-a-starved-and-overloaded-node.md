@@ -1,8 +1,9 @@
 # Statements waited 150 s on a node that was both overloaded and short of processors (not fixed)
 
-We ran `make promisecheck SEED=9152707 DURATION=70s FLAGS='-overload 4000 -faults none,kill,pause,move -tenants 4 -weather 0'` on four cores. It passed five times running. The next two runs, which shared those cores with builds and tests under `-race`, broke "no hang". No answer was wrong.
+We ran `make promisecheck SEED=9152707 DURATION=70s FLAGS='-overload 4000 -faults none,kill,pause,move -tenants 4 -weather 0'` on four cores. It passed five times running. The next three runs, of a later build, shared those cores with builds and tests, and broke "no hang". A ninth, which had the cores to itself, passed. No answer was wrong.
 
 - **In one,** 31 reads that had begun just after a kill had no reply in 150 s. The stacks had over 1,100 statements waiting for a turn, and as many for rows. We did not find out where those reads waited.
-- **In the other,** two procedures that had committed a part were still running after 150 s, and a move waited for them. One that did finish had been retried nine times, and had waited 83 s for locks. Each retry may wait a whole lock timeout, and nothing bounds their sum but the number of tries.
+- **In the second,** two procedures that had committed a part were still running after 150 s, and a move waited for them. One that did finish had been retried nine times, and had waited 83 s for locks. Each retry may wait a whole lock timeout, and nothing bounds their sum but the number of tries.
+- **In the third,** a move again took over 150 s. A node was replaced meanwhile, which left seven procedures in doubt.
 
-No fix has been tried, and no test shows either reliably.
+No fix has been tried, and no test shows these reliably.
