@@ -9,3 +9,8 @@
 - **Tests.** `TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed` and `TestNothingIsWrittenBehindAUseThatAFaultHasFailed`. The tester's script now finds every table as it was.
 - **Cost.** Such a client loses its connection.
 - **Not taken.** Leaving the session with no database would have left a pool with a connection that gives 1046 for ever.
+
+## Four more
+
+A second independent tester showed the same behind a failed `PREPARE`, which kept the old statement, `CREATE TEMPORARY TABLE`, whose `DELETE` then emptied the real table, `:=`, and a `USE` in the unrun rest of a packet.
+The rule now covers those, all DDL, and any packet that has an unrun rest. A `PREPARE` that a fault fails discards the old statement, as in MySQL. `TestAPrepareThatAFaultHasFailedDiscardsTheOldStatement` shows that.

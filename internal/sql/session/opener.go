@@ -33,6 +33,9 @@ func (s *Session) OpenerFailed() bool {
 
 // NoteFailure follows each command that has failed. It takes the statement that failed, if that was parsed, and all the text that has not been.
 func (s *Session) NoteFailure(st *parse.Statement, unparsed string, err error) {
+	if st != nil && !parse.IsEmpty(unparsed) && mayPass(err) { // any of that may have been a setup
+		s.failSetup(err, false)
+	}
 	if !s.vars.Autocommit {
 		return
 	}

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"strings"
+
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -30,20 +32,32 @@ func (s *Session) noteSetup(st *parse.Statement, err error) {
 	if err == nil || !mayPass(err) {
 		return
 	}
-	misplaced := use != nil && !system.SameName(use.DBName.String(), s.GetCurrentDatabase())
-	if misplaced || setsUp(st) && !s.tx.mode.Failed() { // or else the rest of its transaction is refused anyway
+	if prepare, ok := st.AST.(*sqlparser.Prepare); ok { // it may not have come as far as discarding the old one
+		s.vars.SetPrepared(strings.ToLower(prepare.Name), nil)
+		s.router.noteLocalChange()
+	}
+	if misplaced := use != nil && !system.SameName(use.DBName.String(), s.GetCurrentDatabase()); misplaced || setsUp(st) {
+		s.failSetup(err, misplaced)
+	}
+}
+
+func (s *Session) failSetup(err error, misplaced bool) {
+	if misplaced || !s.tx.mode.Failed() { // or else the rest of its transaction is refused anyway
 		s.setup = failedSetup{sqlerr.Translate(err), misplaced || s.setup.misplaced, true, s.conn.Pipelines != nil && s.conn.Pipelines()}
 	}
 }
 
+// setsUp reports whether later statements may depend on more of this one than its rows. An opener is left to opener.go.
 func setsUp(st *parse.Statement) bool {
 	switch ast := st.AST.(type) {
-	case *sqlparser.Set, *sqlparser.LockTables:
-		return !setsAutocommit(st) // which is an opener
+	case *sqlparser.Set, *sqlparser.LockTables, *sqlparser.Prepare:
+		return !setsAutocommit(st)
 	case sqlparser.SelectStatement:
-		return ast.GetInto() != nil || st.Is(parse.UsesNamedLocks)
+		if ast.GetInto() != nil {
+			return true
+		}
 	}
-	return st.Is(parse.UsesNamedLocks)
+	return st.Kind == parse.Define || st.Is(parse.UsesNamedLocks) || strings.Contains(st.Text, ":=")
 }
 
 // refuseBehindSetup returns an error if it has ended the session.

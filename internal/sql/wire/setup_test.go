@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/varvedb/varve/internal/lab/simstore"
@@ -8,11 +9,12 @@ import (
 
 func TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed(t *testing.T) {
 	r, observer := newOpenerRig(t)
-	for _, setup := range []string{"set @x = interrupted()", "do get_lock('a', interrupted())", "select interrupted() into @x"} {
-		r.dialRaw().expectAhead("1317 50001", setup, strayInsert)
+	for _, setup := range []string{"set @x = interrupted()", "do get_lock('a', interrupted())", "select interrupted() into @x",
+		"do @x := interrupted()", "create temporary table t as select interrupted() id", "do interrupted(); use d"} {
+		r.dialRawWith(multiResults).expectAhead("1317 50001", setup, strayInsert)
 		observer.expect("empty", "select * from t")
 
-		heard := r.dialRaw()
+		heard := r.dialRawWith(multiResults)
 		heard.expectAhead("1317", setup)
 		heard.expectAhead("ok", "delete from t")
 		heard.expectAhead("ok ok", "delete from t", "delete from t")
@@ -39,6 +41,17 @@ func TestNothingIsWrittenBehindAUseThatAFaultHasFailed(t *testing.T) {
 	forced.expectAhead("50001", "drop table t")
 	careful.expectAhead("ok ok ok", "set varve_store_timeout = 30", "use d", strayInsert)
 	observer.expect("(2)", "select count(*) from t")
+}
+
+func TestAPrepareThatAFaultHasFailedDiscardsTheOldStatement(t *testing.T) {
+	r, observer := newOpenerRig(t)
+	observer.must(`prepare s from "`+strayInsert+`"`, "set varve_store_timeout = 1", "begin")
+	r.store.SetFaults(simstore.Faults{Outage: simstore.Refuse})
+	for !strings.HasPrefix(observer.run("select * from t"), "error") { // until the transaction is lost
+	}
+	observer.expect("error 50004", "prepare s from 'select * from t'")
+	r.store.SetFaults(simstore.Faults{})
+	observer.must("rollback", "set varve_store_timeout = 30").expect("error 1243", "execute s")
 }
 
 func TestForwardedSetupsThatHaveFailed(t *testing.T) {
