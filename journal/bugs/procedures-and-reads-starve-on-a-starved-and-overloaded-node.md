@@ -7,3 +7,9 @@ We ran `make promisecheck SEED=9152707 DURATION=70s FLAGS='-overload 4000 -fault
 - **In the third,** a move again took over 150 s. A node was replaced meanwhile, which left seven procedures in doubt.
 
 No fix has been tried, and no test shows these reliably.
+
+## An hour of it
+
+We ran `-duration 60m -seed 20270109 -overload 2000 -tenants 4 -retention 10m` on 41d837a6, with three nodes and all their clients on four cores, which other work shared. It made 1,399,621 commits through 135 faults.
+No rule on data, isolation or memory was broken, and no node panicked. But 282 statements had no reply in 150 s, of which the first four were procedures that commit. Once, six sessions were not served 89 s after a fault.
+And a check of limits met a stopping node's 1317, which it does not allow for. So the hour did not pass.

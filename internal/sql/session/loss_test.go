@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -132,5 +133,18 @@ func TestNothingThatTrailsACommitSaysThatItIsSafeToRetry(t *testing.T) {
 		if got := replyTo(s, c.query); got != c.want {
 			t.Errorf("%s gives %s", c.query, got)
 		}
+	}
+}
+
+func TestAPrepareThatAFaultHasFailedDiscardsTheOldStatement(t *testing.T) {
+	s, names, store := forwardedSession(t)
+	runnerOn(t, s)("create database d", "use d", "prepare s from 'select 1'", "do 0")
+	s.CutLink()
+	store.cut.Store(true)
+	names.CatchUp(t.Context())
+	prepared := replyTo(s, "prepare s from 'select 2'")
+	store.cut.Store(false)
+	if executed := replyTo(s, "execute s"); !strings.HasPrefix(prepared, "error 5000") || executed != "error 1243" {
+		t.Errorf("PREPARE gives %s, and then EXECUTE %s", prepared, executed)
 	}
 }

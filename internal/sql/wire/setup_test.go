@@ -1,7 +1,6 @@
 package wire_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/varvedb/varve/internal/lab/simstore"
@@ -41,17 +40,6 @@ func TestNothingIsWrittenBehindAUseThatAFaultHasFailed(t *testing.T) {
 	forced.expectAhead("50001", "drop table t")
 	careful.expectAhead("ok ok ok", "set varve_store_timeout = 30", "use d", strayInsert)
 	observer.expect("(2)", "select count(*) from t")
-}
-
-func TestAPrepareThatAFaultHasFailedDiscardsTheOldStatement(t *testing.T) {
-	r, observer := newOpenerRig(t)
-	observer.must(`prepare s from "`+strayInsert+`"`, "set varve_store_timeout = 1", "begin")
-	r.store.SetFaults(simstore.Faults{Outage: simstore.Refuse})
-	for !strings.HasPrefix(observer.run("select * from t"), "error") { // until the transaction is lost
-	}
-	observer.expect("error 50004", "prepare s from 'select * from t'")
-	r.store.SetFaults(simstore.Faults{})
-	observer.must("rollback", "set varve_store_timeout = 30").expect("error 1243", "execute s")
 }
 
 func TestForwardedSetupsThatHaveFailed(t *testing.T) {
