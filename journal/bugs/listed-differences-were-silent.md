@@ -15,6 +15,7 @@ A review found these in the [list of differences](../../docs/mysql-differences.m
 - **Cause.** Varve had done the obvious thing, or had not known MySQL's rule.
 - **Not changed.** A table's own expressions keep their rules, since it may have stored their results. A lenient session can still declare such a member, so that dumps of release 0.3.0 load. Two digits in a variable beside a `YEAR`, and `TIMESTAMP`s in a repeated hour, get the answer of one of MySQL's plans, and it has others.
 - **Wrong guess.** That a computed `TIME` could simply be compared as text. The fuzzer showed where that leads: a `TIME(2)` of 01:00:00 is then unequal to `'01:00:00'`, but equal to the same string as a parameter. So a whole time is still read as a time (`expr/timetext.go`).
-- **Another.** That MySQL never reads a list of integers as years. `NOT IN` does, if it searches an index.
+- **A regression.** The first fix also took `'09:00'` as text beside columns and for equality. An independent tester found that MySQL often reads a time there, by its indexes, so rows were missed. That part was undone, and those cases can still differ from a MySQL that has no index. The same tester found that a list of dates was no longer read as years.
+- **Another wrong guess.** That MySQL never reads a list of integers as years. `NOT IN` does, if it searches an index.
 - **Test.** The last scenarios of `as-in-mysql.txt` and `unlike-mysql.txt`, and `lacking-characters.txt`, in `sql/wire/testdata`.
 - **Cost.** Statements that release 0.3.0 ran may now be refused. Each error says what to write.

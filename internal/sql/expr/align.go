@@ -86,13 +86,13 @@ func AsComputed(e Expr) Expr {
 	return &computed
 }
 
-// listsYears reports whether a list is read as years beside a YEAR column. For MySQL they must be constants of one kind, and no integers.
+// listsYears reports whether a list is read as years beside a YEAR column. For MySQL they must be constants: dates, or of one kind and no integers.
 func (b *Builder) listsYears(list []Expr) bool {
 	if slices.ContainsFunc(list, func(e Expr) bool { return !IsGiven(e) }) {
 		return false
 	}
 	return b.InTable || // which must go on computing what it has kept
-		len(list) == 1 || every(list, kind.isString) || every(list, kindDecimal.is) || every(list, kindFloat.is)
+		len(list) == 1 || some(list, kind.isTemporal) || every(list, kind.isString) || every(list, kindDecimal.is) || every(list, kindFloat.is)
 }
 
 // withoutDocuments is for CASE and BETWEEN, which in MySQL do not compare documents as = and IN do.

@@ -46,9 +46,6 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 			tests = slices.Clone(tests)
 			for i := range tests {
 				pair := withoutDocuments(subject, tests[i])
-				if kindOf(subject.Type()) == kindSpan && kindOf(pair[1].Type()).isString() { // even a computed TIME is no text here
-					pair[1] = asSpans.admit(pair[1], subject.Type())
-				}
 				if tests[i], err = b.Compare(Equal, pair[0], pair[1]); err != nil {
 					return nil, err
 				}
