@@ -14,3 +14,5 @@
 
 A second independent tester showed the same behind a failed `PREPARE`, which kept the old statement, `CREATE TEMPORARY TABLE`, whose `DELETE` then emptied the real table, `:=`, and a `USE` in the unrun rest of a packet.
 The rule now covers those, all DDL, and any packet that has an unrun rest. A `PREPARE` that a fault fails discards the old statement, as in MySQL. `TestAPrepareThatAFaultHasFailedDiscardsTheOldStatement` shows that.
+
+That tester then found `DEALLOCATE`, `GET DIAGNOSTICS`, `LAST_INSERT_ID(n)` and a reset between the `USE` and the write, which are covered too. And a busy lock (1205, 3572) had become a reason to disconnect, though MySQL gives those errors. It no longer is.

@@ -138,7 +138,7 @@ func TestNothingThatTrailsACommitSaysThatItIsSafeToRetry(t *testing.T) {
 
 func TestAPrepareThatAFaultHasFailedDiscardsTheOldStatement(t *testing.T) {
 	s, names, store := forwardedSession(t)
-	runnerOn(t, s)("create database d", "use d", "prepare s from 'select 1'", "do 0")
+	runnerOn(t, s)("create database d", "use d", "create table t (id int)", "prepare s from 'select 1'", "select * from t")
 	s.CutLink()
 	store.cut.Store(true)
 	names.CatchUp(t.Context())

@@ -32,17 +32,26 @@ func (s *Session) noteSetup(st *parse.Statement, err error) {
 	if err == nil || !mayPass(err) {
 		return
 	}
-	if prepare, ok := st.AST.(*sqlparser.Prepare); ok { // it may not have come as far as discarding the old one
-		s.vars.SetPrepared(strings.ToLower(prepare.Name), nil)
-		s.router.noteLocalChange()
+	switch ast := st.AST.(type) { // they may not have come as far as discarding the old statement
+	case *sqlparser.Prepare:
+		s.discardPrepared(ast.Name)
+	case *sqlparser.Deallocate:
+		s.discardPrepared(ast.Name)
 	}
 	if misplaced := use != nil && !system.SameName(use.DBName.String(), s.GetCurrentDatabase()); misplaced || setsUp(st) {
 		s.failSetup(err, misplaced)
 	}
 }
 
+func (s *Session) discardPrepared(name string) {
+	s.vars.SetPrepared(strings.ToLower(name), nil)
+	s.router.noteLocalChange()
+}
+
 func (s *Session) failSetup(err error, misplaced bool) {
-	if misplaced || !s.tx.mode.Failed() { // or else the rest of its transaction is refused anyway
+	if sqlerr.Locked.Is(err) || sqlerr.LockTimeout.Is(err) {
+		return // which MySQL gives too, so its clients expect them
+	} else if misplaced || !s.tx.mode.Failed() { // or else the rest of its transaction is refused anyway
 		s.setup = failedSetup{sqlerr.Translate(err), misplaced || s.setup.misplaced, true, s.conn.Pipelines != nil && s.conn.Pipelines()}
 	}
 }
@@ -50,10 +59,10 @@ func (s *Session) failSetup(err error, misplaced bool) {
 // setsUp reports whether later statements may depend on more of this one than its rows. An opener is left to opener.go.
 func setsUp(st *parse.Statement) bool {
 	switch ast := st.AST.(type) {
-	case *sqlparser.Set, *sqlparser.LockTables, *sqlparser.Prepare:
+	case *sqlparser.Set, *sqlparser.LockTables, *sqlparser.Prepare, *parse.Do, *parse.GetDiagnostics:
 		return !setsAutocommit(st)
 	case sqlparser.SelectStatement:
-		if ast.GetInto() != nil {
+		if ast.GetInto() != nil || strings.Contains(strings.ToLower(st.Text), "last_insert_id") {
 			return true
 		}
 	}

@@ -97,10 +97,11 @@ func (s *Session) forgetFileCharset() error {
 	return cmp.Or(s.assign(charset, variable.Stock(charset)), s.assign(collation, variable.Stock(collation)))
 }
 
-// OutlastingReset returns a function that gives a new session this one's current database and roles, which a reset keeps in MySQL.
+// OutlastingReset returns a function that gives a new session this one's current database and roles, which a reset keeps in MySQL, and so what has failed to set them.
 func (s *Session) OutlastingReset() (carryOver func(*Session) error) {
-	database, roles := s.GetCurrentDatabase(), s.vars.Roles
+	database, roles, setup := s.GetCurrentDatabase(), s.vars.Roles, s.setup
 	return func(next *Session) error {
+		next.setup = setup
 		next.SetCurrentDatabase(database)
 		if roles == next.vars.Roles {
 			return nil

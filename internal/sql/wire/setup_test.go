@@ -9,7 +9,7 @@ import (
 func TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed(t *testing.T) {
 	r, observer := newOpenerRig(t)
 	for _, setup := range []string{"set @x = interrupted()", "do get_lock('a', interrupted())", "select interrupted() into @x",
-		"do @x := interrupted()", "create temporary table t as select interrupted() id", "do interrupted(); use d"} {
+		"do @x := interrupted()", "create temporary table t as select interrupted() id", "do interrupted(); use d", "select last_insert_id(interrupted())"} {
 		r.dialRawWith(multiResults).expectAhead("1317 50001", setup, strayInsert)
 		observer.expect("empty", "select * from t")
 
@@ -19,6 +19,8 @@ func TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed(t *testing.T) {
 		heard.expectAhead("ok ok", "delete from t", "delete from t")
 	}
 	r.dialRaw().expectAhead("1298 1049 ok", "set time_zone = 'nonsense'", "use absent", strayInsert) // as in MySQL
+	observer.must("begin", "select * from t for update")
+	r.dialRaw().expectAhead("3572 [1]", "select id into @x from t for update nowait", "select 1")
 }
 
 func TestNothingIsWrittenBehindAUseThatAFaultHasFailed(t *testing.T) {
@@ -37,6 +39,7 @@ func TestNothingIsWrittenBehindAUseThatAFaultHasFailed(t *testing.T) {
 
 	observer = r.dial("root@/d").must(strayInsert)
 	forced.expectAhead("ok [1] [1]", "set varve_store_timeout = 30", "select 1", "select count(*) from t")
+	forced.command("\x1f") // a reset keeps the database
 	forced.expectAhead("50001", "drop table t")
 	careful.expectAhead("ok ok ok", "set varve_store_timeout = 30", "use d", strayInsert)
 	observer.expect("(2)", "select count(*) from t")
