@@ -24,6 +24,8 @@ type BackupRequest struct {
 	// Retention, unless it is zero, is how much history the backup is to keep from now on.
 	Retention time.Duration
 	Following bool
+
+	departed base.Timestamp // in a last round: see Departure
 }
 
 // Backup brings the backup of a database, which may have been dropped, up to the present.
@@ -43,7 +45,7 @@ func (s *Manager) Backup(ctx context.Context, r BackupRequest) (backup.Result, e
 		return backup.Result{}, err
 	}
 	update := func(d *db.DB) (backup.Result, error) {
-		result, err := store.Update(ctx, unexpired{d, s, r.Database}, request)
+		result, err := store.Update(ctx, unexpired{d, s, r.Database, r.departed}, request)
 		if base.IsCorruption(err) { // a round's hold ends with its owner, and the next may then delete what it was to copy
 			err = cmp.Or(d.Confirm(ctx, 0), err)
 		}
@@ -98,8 +100,9 @@ func (s *Manager) backupOfClosed(ctx context.Context, store *backup.Store, id ba
 // unexpired is a database whose cuts fail once its retention has ended after a drop. It is then emptied, by a commit that must reach no backup.
 type unexpired struct {
 	*db.DB
-	manager *Manager
-	name    string
+	manager  *Manager
+	name     string
+	departed base.Timestamp
 }
 
 func (u unexpired) Cut(ctx context.Context) (backup.Cut, error) {
@@ -111,6 +114,8 @@ func (u unexpired) Cut(ctx context.Context) (backup.Cut, error) {
 		cut.Release()
 	} else if state := u.manager.System.Last(); keepsHistoryOfNames(state) {
 		cut.Naming, cut.Forgotten = namingOf(state, u.ID()), state.Forgotten
+	} else if u.departed != 0 { // without a Naming, and in release 0.3.0, the holder whose periods end last is taken to have the name
+		cut.Until = min(cut.Until, max(u.departed, cut.Manifest.Horizon))
 	}
 	return cut, err
 }

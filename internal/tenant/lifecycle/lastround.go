@@ -89,6 +89,7 @@ func (s *Manager) lastRound(ctx context.Context, r BackupRequest, until base.Tim
 	if err != nil || stored.Origin != nil { // without which it may not even open
 		return cmp.Or(err, db.ErrRecovering)
 	}
+	r.departed = until
 	_, err = s.Backup(ctx, r)
 	return err
 }
@@ -96,9 +97,11 @@ func (s *Manager) lastRound(ctx context.Context, r BackupRequest, until base.Tim
 // mayOverclaim reports whether a backup that claims to reach a time may yet lack an earlier commit. If no store vouches
 // for the clock, the last round's may have been ahead, so only the commits can tell.
 func (s *Manager) mayOverclaim(ctx context.Context, m *backup.Manifest, until base.Timestamp) bool {
-	copied := m.Latest.Archived
+	copied, state := m.Latest.Archived, s.System.Last()
 	if vouched, _ := s.Env.CheckClock(); vouched || copied.Time >= until {
 		return false
+	} else if !keepsHistoryOfNames(state) && !state.IsDropped(m.Latest.DB) {
+		return false // its later commits, under another name, would pass for the return of this one
 	} else if opened := s.Host.Opened(m.Latest.DB); opened != nil {
 		return opened.DB().Last().Seq > copied.Seq
 	}

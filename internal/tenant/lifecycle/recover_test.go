@@ -357,3 +357,19 @@ func TestANameGetsNoRowsFromAfterItsDatabaseWasRenamed(t *testing.T) {
 		}
 	})
 }
+
+// Release 0.3.0, and this one without a Naming, take the holder whose periods end last to have the name.
+func TestBeforeAnUpgradeALastRoundEndsBeforeItsSuccessors(t *testing.T) {
+	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
+		old := r.create("shop").ID()
+		r.runBackup("", "", toTheEnd)
+		r.say("shop", "last")
+		handovers["replace"](r)
+		replaced := later()
+		r.runBackup("", "", toTheEnd)
+		r.recovered(lifecycle.RecoveryRequest{Database: old.String(), At: backup.End}, "last")
+		if _, err := r.Recover(r.ctx, lifecycle.RecoveryRequest{Database: old.String(), As: "x", At: replaced}); err == nil {
+			t.Error("the replaced database's backup reaches past its replacement")
+		}
+	})
+}

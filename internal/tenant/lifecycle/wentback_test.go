@@ -10,8 +10,7 @@ import (
 )
 
 // The first database gets its name back, with no commit since, and no round under another name.
-func TestKnownBugABackupOfRelease030KnowsThatANameHasGoneBack(t *testing.T) {
-	// Shows as: it gave the interim holder
+func TestABackupOfRelease030KnowsThatANameHasGoneBack(t *testing.T) {
 	withVaultAt(t, version.Release030, func(r *rig, _ *simstore.Store) {
 		first := r.create("shop").ID()
 		r.backUp("shop", false)
