@@ -20,6 +20,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [`ANALYZE` was refused for a node that did not own its database](analyze-was-refused-for-a-node-that-did-not-own-its-database.md)
 - [`AS OF` read an hour too early in the hour that is repeated when summer time ends](as-of-in-the-repeated-hour.md)
 - [`BEGIN` inside a `READ ONLY` transaction allowed writes](begin-inside-read-only-allowed-writes.md)
+- [`CREATE USER` was enough to set root's password](create-user-could-set-roots-password.md)
 - [`CURRENT_USER()` did not name the definer](current-user-did-not-name-the-definer.md)
 - [`DATE_ADD` of a string was described as a `VARCHAR`](a-sum-of-a-string-and-an-interval-was-a-varchar.md)
 - [`DROP DEFAULT` left NULL as a default](drop-default-left-null-as-a-default.md)
@@ -31,6 +32,8 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [`FOR SHARE` of an unchanged row failed in an old snapshot](for-share-of-an-unchanged-row-failed-in-an-old-snapshot.md)
 - [`FOR UPDATE` passed on during an upload](for-update-passed-on-during-an-upload.md)
 - [`FORMAT` had other separators than MySQL's](format-had-other-separators.md)
+- [`GET DIAGNOSTICS` depends on placement (still open)](get-diagnostics-depends-on-placement.md)
+- [`IN` lost matches that a subquery's `DISTINCT` had merged](in-lost-the-duplicates-of-another-collation.md)
 - [`information_schema` had two opinions of an accent](information-schema-had-two-opinions-of-an-accent.md)
 - [`INTO` before a locking clause was a syntax error](into-before-a-locking-clause-was-a-syntax-error.md)
 - [`KILL QUERY` of a waiting move gives a network error](kill-query-of-a-move-gives-a-network-error.md)
@@ -43,6 +46,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [`PREPARE` accepted a missing table](prepare-accepted-a-missing-table.md)
 - [`PREPARE` ignored the limit on a statement's size](prepare-ignored-the-limit-on-a-statement.md)
 - [`rename --replace` could shorten the retention](a-replacement-shortened-the-retention.md)
+- [`REPEATABLE-READ` for one transaction was ignored](repeatable-read-for-one-transaction-was-ignored.md)
 - [`REPLACE` took the collation of a later argument](replace-took-the-collation-of-a-later-argument.md)
 - [`REVOKE ALL ON *.*` left the narrower grants](revoke-all-on-everything-left-narrower-grants.md)
 - [`SELECT ... INTO` assigned all its variables at once](select-into-assigned-all-at-once.md)
@@ -57,6 +61,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [`USER()` gave the account's host](user-gave-the-accounts-host.md)
 - [`varve check` called a sound database of release 0.1.0 damaged](check-calls-an-old-index-damaged.md)
 - [`varve check` computed a column in another `sql_mode`](check-computed-a-column-in-another-sql-mode.md)
+- [`varve check` missed a corrupt record of addresses](check-missed-a-corrupt-record-of-addresses.md)
 - [`varve check` missed what backups need, and took a name for an ID](check-missed-what-backups-need-and-took-a-name-for-an-id.md)
 - [`varve check` passed two kinds of damage](check-passed-two-kinds-of-damage.md)
 - [`varve check` took a log that it could not read for an empty one](a-check-took-an-unreadable-log-for-an-empty-one.md)
@@ -92,15 +97,18 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A CALL whose error was handled lost its earlier writes](a-handled-call-lost-its-writes.md)
 - [A CALL's arguments used up SET TRANSACTION](a-calls-arguments-used-up-set-transaction.md)
 - [A change of names or accounts could commit after its named lock had passed on](a-change-of-accounts-outlasted-its-named-lock.md)
+- [A check did not name the times that an upgrade corrects](a-check-did-not-name-times-that-an-upgrade-corrects.md)
 - [A checkpoint or a replay that had once been preempted could wait for ever on a busy node](preempted-work-was-overtaken-for-ever.md)
 - [A choice before IN was compared by bytes](a-choice-before-in-was-compared-by-bytes.md)
 - [A choice was spelled by its type, and not by its result](a-choice-was-spelled-by-its-type.md)
 - [A choice with one result that is no text was compared by bytes](a-choice-with-invalid-bytes-was-compared-by-bytes.md)
+- [A client that paused between tries never heard of a missing segment](a-client-that-paused-never-heard-of-a-missing-segment.md)
 - [A client that stopped reading its result kept its database's turn](a-slow-reader-kept-its-turn.md)
 - [A clock that jumped forgot a shared log](a-jumping-clock-forgot-a-shared-log.md)
 - [A clock that was under a second wrong made restores inexact](a-slightly-wrong-clock-shifted-restores.md)
 - [A commit has its time before it is durable](a-commit-is-dated-before-it-is-durable.md)
 - [A connection with autocommit on acknowledged writes that it never committed](autocommit-on-with-a-transaction-open.md)
+- [A consistent snapshot moved once its transaction locked or wrote](a-consistent-snapshot-moved-once-it-locked-or-wrote.md)
 - [A consistent snapshot overruled `READ COMMITTED`](a-consistent-snapshot-overruled-read-committed.md)
 - [A copied bucket doubts the time since a crash (still open)](a-copied-bucket-doubts-the-time-since-a-crash.md)
 - [A copied bucket whose objects had no ETag did not open](a-copied-bucket-with-no-etags-did-not-open.md)
@@ -108,6 +116,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A copy of an unfinished import was taken for a finished one](a-copy-of-an-unfinished-import-was-taken-for-finished.md)
 - [A copy of the store at another address was served, and took commits](a-copy-at-another-address-was-served.md)
 - [A corrupt last segment of a dead node's shared log shut all its members](a-corrupt-last-segment-shut-every-member.md)
+- [A corrupt mark stopped a backup to a directory](a-corrupt-mark-stopped-a-backup.md)
 - [A corrupt page made every restore need old log](a-corrupt-page-made-every-restore-need-old-log.md)
 - [A corrupt page of another index failed a job that was past its first batch](a-neighbours-corrupt-page-fails-a-resumed-job.md)
 - [A counter in a select list numbered the rows before they were sorted](ranks-followed-the-order-of-the-scan.md)
@@ -171,6 +180,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A following backup hung on a paused node](a-following-backup-hung-on-a-paused-node.md)
 - [A former replica's reader is not held](a-former-replicas-reader-is-not-held.md)
 - [A forwarded cursor that could not spill lost its transaction](a-forwarded-cursor-that-could-not-spill-lost-its-transaction.md)
+- [A forwarded snapshot forgot `READ ONLY`](a-forwarded-snapshot-forgot-read-only.md)
 - [A forwarded statement could commit after KILL had returned](a-killed-statement-committed-on-another-node.md)
 - [A forwarding connection that alone fell silent left statements unanswered](a-silent-forwarding-connection-left-statements-unanswered.md)
 - [A fraction was rounded in an ENUM](a-fraction-was-rounded-in-an-enum.md)
@@ -179,6 +189,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A full link between nodes spoils a stop and a KILL](a-full-link-between-nodes-spoils-a-stop-and-a-kill.md)
 - [A function on a replica handled the loss of its database](a-function-on-a-replica-handled-the-loss-of-its-database.md)
 - [A generated or altered `DECIMAL` gave no note](a-generated-or-altered-decimal-gave-no-note.md)
+- [A global lock with a capital letter could not be released during a roll](a-global-lock-with-a-capital-could-not-be-released-in-a-roll.md)
 - [A grant on a database called `*` was a grant on everything](a-grant-on-a-quoted-star-covered-everything.md)
 - [A grouped `FLOAT` gave a `TEXT` all its digits](a-grouped-float-gave-a-text-all-its-digits.md)
 - [A handler could not note that memory had run out](a-handler-could-not-note-that-memory-had-run-out.md)
@@ -207,6 +218,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A latin1 TEXT was measured in UTF-8, so loading a dump cut values short](a-latin1-text-was-cut-short.md)
 - [A leap of the store's dates stopped commits, and left seconds unrestorable for good](a-leap-of-the-dates-stopped-commits.md)
 - [A lenient write kept a table from being rewritten](a-lenient-write-kept-a-table-from-being-rewritten.md)
+- [A list of rows compared text as numbers](a-list-of-rows-compared-text-as-numbers.md)
 - [A listing did not keep to what it had read](a-listing-did-not-keep-to-what-it-had-read.md)
 - [A listing failed when another database was dropped](a-listing-failed-when-another-database-was-dropped.md)
 - [A listing held memory for every large view and procedure that it had read](a-listing-held-every-definition-that-it-had-read.md)
@@ -222,6 +234,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A login took the widest account that matched, and not the most specific](a-login-took-the-widest-account.md)
 - [A lone node went on accepting statements after SIGTERM](a-lone-node-accepted-statements-after-sigterm.md)
 - [A long job ignored the store timeout](a-long-job-ignored-the-store-timeout.md)
+- [A long lease was cut to a minute](a-long-lease-was-cut-to-a-minute.md)
 - [A long reader that began with a plain BEGIN lost its snapshot](a-long-reader-lost-its-snapshot.md)
 - [A long UNION in an INSERT took quadratic time to parse](a-long-union-in-an-insert-took-quadratic-time-to-parse.md)
 - [A lookup by a unique prefix locked other rows](a-lookup-by-a-unique-prefix-locked-other-rows.md)
@@ -325,12 +338,15 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A refusal named the client in place of the definer](a-refusal-named-the-client-for-its-definer.md)
 - [A refused implicit commit dropped the transaction, with an error that said it was open](refused-implicit-commit-dropped-the-transaction.md)
 - [A refused pattern shut an old table](a-refused-pattern-shut-an-old-table.md)
+- [A relayed feed outlasted a `REVOKE` after a freeze](a-relayed-feed-outlasted-a-revoke-after-a-freeze.md)
 - [A release had a flag that makes the clock wrong](a-release-had-a-flag-for-a-wrong-clock.md)
 - [A rename ended `varve upgrade` with error 1049](a-rename-ended-an-upgrade.md)
+- [A rename under a doubt led to another database](a-rename-under-a-doubt-led-to-another-database.md)
 - [A repair hid a new key behind an old value](a-repair-hid-a-new-key-behind-an-old-value.md)
 - [A repeated `DROP USER` did not wait](a-repeated-drop-user-did-not-wait.md)
 - [A repeated cutover hid later writes at the source](a-repeated-cutover-hid-later-writes.md)
 - [A replaced database was taken for two](a-replaced-database-was-taken-for-two.md)
+- [A replaced database's last round passed for the name's last holder](a-last-round-passed-for-the-names-last-holder.md)
 - [A replaced writer acknowledged a segment that had been given up](a-replaced-writer-acknowledged-a-segment-that-was-given-up.md)
 - [A replaced writer acknowledged a segment that had been put back too late](a-replaced-writer-acknowledged-a-segment-that-was-put-back.md)
 - [A replaced writer called a collected blob corrupt](a-replaced-writer-called-a-collected-blob-corrupt.md)
@@ -343,6 +359,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A replay hid the loss of a FOR UPDATE lock](replay-hid-the-loss-of-a-lock.md)
 - [A replay left out statements that mattered](replay-left-statements-out.md)
 - [A replay or a checkpoint that is preempted at any moment loses nothing](not-a-bug-replays-and-checkpoints-that-are-preempted.md)
+- [A replay ran statements under another `sql_mode` than they were parsed by](a-replay-ran-statements-under-another-sql-mode.md)
 - [A replica could not pass on a query that had sent rows](a-replica-could-not-pass-on-a-query-that-had-sent-rows.md)
 - [A replica of the feed computed values in another time zone](a-replica-computed-values-in-another-time-zone.md)
 - [A replica of the feed converted a column otherwise](a-replica-converted-a-column-otherwise.md)
@@ -404,11 +421,13 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A slow replay made the writers of what it had only read time out](a-slow-replay-made-writers-time-out.md)
 - [A slow reply hid a freeze from a restore](a-slow-reply-hid-a-freeze.md)
 - [A slow upload interrupted an import](a-slow-upload-interrupted-an-import.md)
+- [A slow witness slowed a sound owner](a-slow-witness-slowed-a-sound-owner.md)
 - [A small step puts all earlier history in doubt (still open)](a-small-step-puts-all-earlier-history-in-doubt.md)
 - [A sorted `DELETE` took more rows than in MySQL](a-sorted-delete-took-more-rows-than-mysql.md)
 - [A spare keeps an idle node writing (still open)](a-spare-keeps-an-idle-node-writing.md)
 - [A spare kept clients waiting](a-spare-kept-clients-waiting.md)
 - [A spare on a copy of the store took over, without acknowledged commits](a-spare-on-a-copy-took-over.md)
+- [A stale node denied a new password](a-stale-node-denied-a-new-password.md)
 - [A standby believes its owner's word that it has won a slot](a-false-win-loses-nothing.md)
 - [A standby kept a segment that had been given up](a-standby-kept-a-segment-that-was-given-up.md)
 - [A standby kept commits that had been given up, and lost their successors](a-standby-kept-commits-that-had-been-given-up.md)
@@ -417,6 +436,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A statement behind a commit said "not committed"](statement-behind-a-commit-said-not-committed.md)
 - [A statement read from before its own named lock](a-statement-read-from-before-its-own-named-lock.md)
 - [A statement that crashed a node was let crash the next, and all at once for ever](a-retried-crash-ended-several-nodes.md)
+- [A statement that ran through a freeze committed as a dropped account](a-statement-that-ran-through-a-freeze-committed-as-a-dropped-account.md)
 - [A step that ran again added to a variable twice](a-step-that-ran-again-added-to-a-variable-twice.md)
 - [A stop idled for 30 s, and held up other nodes' changes](a-stop-idled-for-thirty-seconds.md)
 - [A stop left writes in doubt that it had never run](a-stop-left-writes-in-doubt-that-it-had-never-run.md)
@@ -474,12 +494,15 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A view of no table outlived its definer](a-view-of-no-table-outlived-its-definer.md)
 - [A view or a routine that was read before any table could change within the transaction](definition-read-before-rows-was-not-repeatable.md)
 - [A view or a trigger was checked as one query and stored as another](a-view-is-checked-as-one-query-and-stored-as-another.md)
+- [A view that had been written out was ambiguous after a rollback](a-view-written-out-was-ambiguous-after-a-rollback.md)
 - [A wait for a lock outlasted its database](a-lock-wait-outlasted-its-database.md)
 - [A warning quoted bytes that were not text](a-warning-quoted-bytes-that-were-not-text.md)
 - [A wide DECIMAL in a variable looked like the loss of a node](a-wide-decimal-in-a-variable-lost-the-link.md)
 - [A witness that could dial nobody confirmed any suspicion](a-witness-that-heard-nobody-confirmed-any-suspicion.md)
+- [A witness that is frozen with its node vouches for a lapsed lease](a-witness-frozen-with-its-node-vouches-wrongly.md)
 - [A woken older node kept new ones from starting](a-woken-older-node-kept-new-ones-from-starting.md)
 - [A worker's long job held up a producer's `COMMIT`, and then failed it](a-long-job-failed-a-producers-commit.md)
+- [A write behind a failed `USE` went to the wrong database](a-write-behind-a-failed-use-went-to-the-wrong-database.md)
 - [A write committed after its named lock had passed on](a-write-committed-after-its-named-lock-had-passed-on.md)
 - [A write committed, and then failed in its cursor](write-committed-though-its-cursor-failed.md)
 - [A write that was cut off committed under the next holder of its named lock](a-write-that-was-cut-off-outlived-its-named-lock.md)
@@ -537,6 +560,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [An imported trigger was held to grants on the staging name](an-imported-trigger-was-held-to-the-staging-name.md)
 - [An increment of a half showed a commit that was not durable](an-increment-of-a-half-showed-a-pending-commit.md)
 - [An index changed a virtual column's values](an-index-changed-a-virtual-columns-values.md)
+- [An index changed the date of a document's number](an-index-changed-the-date-of-a-documents-number.md)
 - [An index kept a lost character that a query did not lose](an-index-kept-a-lost-character-that-a-query-did-not-lose.md)
 - [An index kept latin1 values that had since been corrected](an-index-kept-latin1-values-that-were-since-corrected.md)
 - [An index on a quotient changed the answers of queries that spelled it out](an-index-on-a-quotient-rounded-it.md)
@@ -545,6 +569,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [An inherited action on a generated column left orphans, and stopped the rebuild](an-inherited-action-on-a-generated-column-left-orphans.md)
 - [An inherited foreign key on a virtual column was not enforced](an-inherited-key-on-a-virtual-column-was-not-enforced.md)
 - [An interrupted `DROP DATABASE` claimed to be undone](an-interrupted-drop-database-claimed-to-be-undone.md)
+- [An interrupted `ROLLBACK` claimed to have done nothing](an-interrupted-rollback-claimed-to-have-done-nothing.md)
 - [An interrupted restore tells its client to retry](an-interrupted-restore-says-to-retry.md)
 - [An interruption did not stop an abandoned commit](an-interruption-did-not-stop-an-abandoned-commit.md)
 - [An old backup gave a name rows that it never had](an-old-backup-gave-a-name-rows-that-it-never-had.md)
@@ -556,6 +581,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [An open transaction on one row made an update of another row time out](update-waited-for-another-rows-transaction.md)
 - [An outage of the credentials' issuer ended a node for good](an-outage-of-the-credentials-issuer-ended-a-node-for-good.md)
 - [An outage set an import back](an-outage-set-an-import-back.md)
+- [An outage stops a lone node at once, and nothing said so](an-outage-stops-a-lone-node-at-once.md)
 - [An owner kept up to 250 MB of statements for each forwarded session, uncounted](an-owner-kept-statements-for-each-forwarded-session.md)
 - [An owner that could write to the store but not read from it was never replaced](an-owner-that-could-not-read-was-never-replaced.md)
 - [An owner that had been replaced granted named locks, and kept their holders connected](a-replaced-owner-granted-named-locks.md)
@@ -626,10 +652,10 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [etcd's TLS settings were ignored](etcds-tls-settings-were-ignored.md)
 - [Every node failed /readyz at once](every-node-failed-readyz-at-once.md)
 - [Every placeholder was described as bytes](every-placeholder-was-described-as-bytes.md)
+- [Excuses that MySQL had not seen](excuses-that-mysql-had-not-seen.md)
 - [EXPLAIN of a statement with a hint failed in a procedure](explain-with-a-hint-failed-in-a-procedure.md)
 - [Failed rounds kept for ever the corrupt object that failed them](failed-rounds-kept-a-corrupt-object-for-ever.md)
 - [Fetches from cursors ignored the memory limit](fetches-from-cursors-ignored-the-memory-limit.md)
-- [Finds that have no test yet](finds-that-have-no-test-yet.md)
 - [Followed DDL had another result than at the source](followed-ddl-had-another-result.md)
 - [FOR SHARE in a function locked nothing](for-share-in-a-function-locked-nothing.md)
 - [Forwarded reads of images waited for each other, and lost their transactions](forwarded-reads-of-images-waited-for-each-other.md)
@@ -639,6 +665,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Four suspicions that other fixes had already settled](not-a-bug-suspicions-that-other-fixes-had-settled.md)
 - [Functions gave NULL for a date whose day or month is zero](parts-of-an-incomplete-date-were-null.md)
 - [Generated calls of JSON functions differed from MySQL](generated-calls-of-json-functions-differed.md)
+- [Grants outlived their routine](grants-outlived-their-routine.md)
 - [GREATEST of a DATETIME and a string returned the string as it was written](greatest-returned-a-date-as-it-was-written.md)
 - [Held replies undid a doubt about temporary tables](held-replies-undid-a-doubt-about-temporary-tables.md)
 - [Idle transactions could end a node with their row locks](row-locks-were-not-counted.md)
@@ -665,6 +692,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [LOAD DATA took a last terminator for a field](load-data-took-a-last-terminator-for-a-field.md)
 - [Long data could drop the connection, or take quadratic time](long-data-dropped-the-connection-or-took-quadratic-time.md)
 - [Long readers timed out while they queued to rebuild their snapshots](queued-long-readers-timed-out.md)
+- [Losing a zone stalled the statements of the other](losing-a-zone-stalled-the-others-statements.md)
 - [Many foreign keys kept a statement running despite `KILL`](many-foreign-keys-kept-a-statement-running-despite-kill.md)
 - [Many small variables were outside the budget](many-small-variables-were-outside-the-budget.md)
 - [MariaDB's followed `MODIFY` kept the column's old check](a-followed-modify-kept-a-check.md)
@@ -678,6 +706,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [No node started on a very slow store](no-node-started-on-a-very-slow-store.md)
 - [No restore could reach the commits in a doubt](a-doubt-put-commits-out-of-reach.md)
 - [Nodes whose connections were reset took databases from each other without end](nodes-whose-connections-were-reset-duelled-without-end.md)
+- [Not a bug: `SHOW CREATE TABLE` can change within a transaction that uses no tables](not-a-bug-show-create-table-can-change-in-a-transaction.md)
 - [Nothing checked that the feed had every changed row](nothing-checked-that-the-feed-had-every-row.md)
 - [NOW() in a procedure changed in a replay](now-in-a-procedure-changed-in-a-replay.md)
 - [Numbers near their bounds were not MySQL's](numbers-near-their-bounds-were-not-mysqls.md)
@@ -687,6 +716,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [On a narrow link a takeover never ended, and the log stopped](a-moving-transfer-timed-out.md)
 - [ON UPDATE CASCADE into a column of less precision left orphans](a-cascade-left-orphans.md)
 - [One account could take all of a node's past moments](one-account-took-all-past-moments.md)
+- [One corrupt database stopped the upgrade of all](a-corrupt-database-stopped-an-upgrade.md)
 - [One corrupt manifest or archive hid the sound databases](a-corrupt-manifest-or-archive-hid-other-databases.md)
 - [One corrupt object stopped every database's backup, or every recovery](one-corrupt-object-stopped-every-backup-or-recovery.md)
 - [One cut-off member of etcd kept nodes out of it](one-cut-off-etcd-member-kept-nodes-out.md)
@@ -703,6 +733,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [One trickling connection held up a large value](one-trickling-connection-held-up-a-large-value.md)
 - [One trickling connection held up the log](one-trickling-connection-held-up-the-log.md)
 - [One trigger could stop every write to its database, for good](one-trigger-stopped-every-write.md)
+- [One wild date put grants a day ahead](one-wild-date-put-grants-a-day-ahead.md)
 - [Open databases are in no budget](open-databases-are-in-no-budget.md)
 - [Open: a deadlock through the named locks of two databases is not detected](open-a-deadlock-across-two-databases-is-not-detected.md)
 - [Open: a ruined last segment shuts its neighbours](open-a-ruined-last-segment-shuts-its-neighbours.md)
@@ -711,6 +742,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Opening a database, and a committed change of accounts, ignored the store timeout](opening-a-database-ignored-the-store-timeout.md)
 - [Packs that were back went on being reported as corrupt](packs-stay-corrupt-after-they-return.md)
 - [Part of a packet was parsed before the node had room for it](part-of-a-packet-was-parsed-without-room.md)
+- [Prepares behind a loss let half a transaction commit](prepares-behind-a-loss-let-half-a-transaction-commit.md)
 - [Procedures ignored the store timeout](procedures-ignored-the-store-timeout.md)
 - [Queries that each returned several images failed with 3170, though each fitted in memory](readers-of-several-images-waited-for-each-other.md)
 - [Rare clients never saw a paused peer replaced](rare-clients-never-saw-a-paused-peer-replaced.md)
@@ -747,9 +779,11 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [SIGTERM cuts off long statements, and leaves them in doubt](sigterm-cuts-off-long-statements.md)
 - [SIGTERM no longer cuts off the file of a LOAD DATA LOCAL](sigterm-does-not-cut-off-a-clients-file.md)
 - [SIGTERM of a node that had relayed for two others left their commits in doubt](sigterm-of-a-relay-left-commits-in-doubt.md)
+- [Silent peers let a thawed node's open transaction go on](silent-peers-let-a-thawed-transaction-go-on.md)
 - [Small gaps in strictness and syntax](small-gaps-in-strictness-and-syntax.md)
 - [Some averages, doubles and dates were converted otherwise than in MySQL](averages-and-dates-were-converted-otherwise.md)
 - [Some DDL restarted a whole import](some-ddl-restarted-a-whole-import.md)
+- [Some listed differences gave other values in silence](listed-differences-were-silent.md)
 - [Some of MariaDB's DDL blocked a cutover](mariadbs-spellings-blocked-a-cutover.md)
 - [Some rare writes still differ from MySQL](rare-writes-still-differ-from-mysql.md)
 - [Some roundings gave no note](some-roundings-gave-no-note.md)
@@ -758,6 +792,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Stalled readers of a feed hung a neighbour](stalled-readers-of-a-feed-hung-a-neighbour.md)
 - [Statements behind a BEGIN that had failed were committed alone](statements-behind-a-failed-begin-autocommitted.md)
 - [Statements passed a `READ` lock](statements-passed-a-read-lock.md)
+- [Statements waited 150 s on a node that was both overloaded and short of processors (not fixed)](procedures-and-reads-starve-on-a-starved-and-overloaded-node.md)
 - [Stored bytes rise by 0.9% a retention with two million images](not-a-bug-stored-bytes-rise-slowly-at-peak.md)
 - [Stored definitions were parsed outside the memory budget](stored-definitions-were-parsed-outside-the-budget.md)
 - [Suspension confused statements that began alike, and logged their values](suspension-confused-statements-and-logged-their-values.md)
@@ -773,6 +808,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [The check of a backup hung on a silent store](the-check-of-a-backup-hung-on-a-silent-store.md)
 - [The collector opened every dropped database at once](the-collector-opened-every-dropped-database-at-once.md)
 - [The collector took shared logs one at a time](the-collector-took-shared-logs-one-at-a-time.md)
+- [The computed columns of `CREATE TABLE ... SELECT` had no default](selected-expressions-had-no-default.md)
 - [The connection of a dropped account got the privileges of the next account of that name](a-dropped-account-became-the-next-of-its-name.md)
 - [The deletion of a log's last segment lost commits in silence](a-deleted-last-segment-went-unnoticed.md)
 - [The end of a day was stored as another date than in MySQL](the-end-of-a-day-was-stored-as-another-date.md)
@@ -786,6 +822,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [The holder of a named lock could no longer read a database on another node](a-holder-of-a-named-lock-could-not-read-on-another-node.md)
 - [The holder of a named lock could no longer write to a database on another node](a-holder-of-a-named-lock-could-not-write-on-another-node.md)
 - [The judge did not know a stop's time limit](the-judge-did-not-know-a-stops-time-limit.md)
+- [The judge took a `ROLLBACK`'s report of a loss for a timeout](the-judge-took-a-rollbacks-report-for-a-timeout.md)
 - [The largest prepared statements were refused, and some commands on them dropped the connection](parameters-of-prepared-statements-were-mishandled.md)
 - [The names of time zones were case-sensitive](names-of-zones-were-case-sensitive.md)
 - [The OK of a prepared write had no summary and no warnings, and any other's summary had a wrong length](an-ok-lacked-its-summary.md)
@@ -826,6 +863,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Two scenarios of pipelining failed if they were held for a second](two-scenarios-failed-if-held-for-a-second.md)
 - [Two seconds of wrong `Date` headers made later restores lose acknowledged commits](wrong-dates-outvoted-a-right-clock.md)
 - [Two test processes were given one port](two-test-processes-were-given-one-port.md)
+- [Two tests raced the storing of a withdrawal](two-tests-raced-the-storing-of-a-withdrawal.md)
 - [Under autocommit, a procedure could read only four past moments](a-procedure-could-read-only-four-past-moments.md)
 - [Unfinished HTTP requests used up a node's memory](unfinished-http-requests-used-up-memory.md)
 - [UPDATE on everything let an account grant itself all privileges](update-on-everything-let-an-account-grant-itself-all.md)
@@ -842,5 +880,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Widening a column left stale generated values, and an index that disagreed with its table](widening-a-column-left-stale-values.md)
 - [WITH ADMIN OPTION was accepted and lost](with-admin-option-was-lost.md)
 - [WITH CONSISTENT SNAPSHOT took no snapshot without a current database](snapshot-of-no-database-was-taken-late.md)
+- [Witnesses made a lone node's feed 95 times slower](witnesses-made-a-lone-nodes-feed-slow.md)
 - [Workers on a nearly empty queue got 1213 from `SKIP LOCKED`](skip-locked-workers-got-conflicts.md)
 - [Writing the same large value again counted as a change](the-same-large-value-counted-as-a-change.md)
+- [Wrong dates that outlast an owner leave a doubt (still open)](wrong-dates-that-outlast-an-owner-leave-a-doubt.md)
