@@ -19,3 +19,8 @@ Two cases stay open: a query that cannot run again still returns the row from be
 
 The record costs an allocation for each read, up to that bound, in read-only transactions of several statements and in queries that call stored functions. Other queries only set a flag.
 Test: `sql/wire/testdata/lastholder.txt`.
+
+## What it costs a consistent snapshot
+
+An independent tester noticed that `GET_LOCK` moves a transaction that began `WITH CONSISTENT SNAPSHOT` to the present, even if the lock was free. MySQL and release 0.3.0 keep the snapshot.
+That is this rule at work: a free lock may have had a holder since the snapshot, whose writes the next must see. If an earlier read has changed, the transaction gets 1213, so it never shows two states. We kept it, and the manual now says so.
