@@ -20,9 +20,9 @@ The same tester lost the region while a replacement's first round was under way.
 Before the upgrade, only a later commit under that name now counts as proof. So a database that gets its name back from one that was never copied is reported as outdated until it commits again.
 The test is `TestABackupOfRelease030NamesASuccessorWhoseFirstRoundWasCutShort`.
 
-## A name that goes back (partly open)
+## A name that goes back
 
 That tester's random model also gave a name back to its first holder, which then committed nothing. Before the upgrade, a recovery gave the interim holder, since that was entered last.
 
 - **Fix.** If the first holder was backed up under another name meanwhile, the name is refused. The test is `TestABackupOfRelease030GivesNoInterimHolderOfANameThatHasGoneBack`.
-- **Still open** otherwise: in that format, its next round looks just like a last round. To enter it again at each round would let a round that began before a replacement make the replaced database the last holder, so that was not built.
+- **The other cases** were caused by [the last round itself](a-last-round-passed-for-the-names-last-holder.md).

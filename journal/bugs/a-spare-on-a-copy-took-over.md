@@ -26,3 +26,12 @@ Another independent tester restarted the owner after the copy was made. The copy
 A review noted that a replica which received the challenge in time made its node lose, and so passed for the original. Each node now goes first in one of two contests, which run at once.
 Replication that overwrites the challenge looked like a deletion of litter, which was excused. The challenger now deletes the object, and the rival must win the name again. The test is `TestAnInstantReplicaDoesNotPassForItsOriginal`.
 A comparison costs four PUTs, where it cost two. Instant replication in both directions still passes: that is one store whose creates are not atomic.
+
+## What the contest at the start costs
+
+The record gained `adopted` with no new version, since its earlier form was in no release. A bucket that an earlier development build has served needs `varve adopt`.
+
+An independent tester found two needless refusals, which are open and have no test yet. `varve adopt` should cure both.
+
+- The original is refused while an adopted copy's node runs at its last owner's `--http` address.
+- An adopted copy is refused beside the original, if a stale listing hid its newest manifest from `varve adopt`.
