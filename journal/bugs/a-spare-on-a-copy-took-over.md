@@ -31,7 +31,7 @@ A comparison costs four PUTs, where it cost two. Instant replication in both dir
 
 The record gained `adopted` with no new version, since its earlier form was in no release. A bucket that an earlier development build has served needs `varve adopt`.
 
-An independent tester found two needless refusals, which are open and have no test yet. `varve adopt` should cure both.
+An independent tester found two needless refusals, which are [open](../../docs/known-issues.md). `varve adopt` should cure both.
 
 - The original is refused while an adopted copy's node runs at its last owner's `--http` address.
 - An adopted copy is refused beside the original, if a stale listing hid its newest manifest from `varve adopt`.
