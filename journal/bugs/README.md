@@ -869,6 +869,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [UPDATE on everything let an account grant itself all privileges](update-on-everything-let-an-account-grant-itself-all.md)
 - [Updates of a row with no key stopped a replica](updates-of-a-keyless-row-stopped-a-replica.md)
 - [UUID_SHORT() gave the same numbers on different nodes](uuid-short-repeated-across-nodes.md)
+- [Values that still differ from MySQL's in silence](values-that-a-last-tester-found-to-differ.md)
 - [Variables and prepared statements from another node were not charged](forwarded-variables-were-not-charged.md)
 - [Version comments took memory that nothing counted](version-comments-took-uncounted-memory.md)
 - [Views, triggers and procedures ran in their caller's `sql_mode` and collations](stored-code-ran-in-its-callers-settings.md)

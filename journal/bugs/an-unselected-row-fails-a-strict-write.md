@@ -20,3 +20,8 @@
 - **Test.** `as-in-mysql.txt`.
 - **Cost.** Such a join converts the text of each match twice.
 - **Still open.** The same was tried for `IN`, and undone: a subquery is hashed only if its test is all equalities, so `NOT IN` would have compared every pair of rows. A view's bad value also fails a write that joins by it, or that guards it with `IF`, since Varve computes it for every row. No fix was tried for that. See `test/knownbugs/testdata/sql/bad-join-key-fails-a-write.txt`.
+
+## The fix for a join's key was undone
+
+An independent tester found that it also silenced anti-joins, in which MySQL cannot look the key up. A strict `DELETE ... WHERE NOT EXISTS` then removed a row where MySQL and release 0.3.0 fail with 1292.
+That is worse than a needless error, so the change is reverted, and its first case is again expected to fail. A fix must know which table is the outer one.

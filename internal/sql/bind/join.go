@@ -36,7 +36,6 @@ func (b *binder) join(s *scope, ast *sqlparser.JoinTableExpr, before tables) (pl
 		join.On = conjuncts(b.condition(s.inner(both), inOn, ast.Condition.On))
 	}
 	b.noteEqualities(join.On)
-	join.On = b.withTextKeys(join.On)
 
 	if is("left") || is("right") || is("full") {
 		join.Kind = plan.LeftJoin

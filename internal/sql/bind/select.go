@@ -227,9 +227,9 @@ func (b *binder) where(s *scope, input plan.Node, ast *sqlparser.Where) plan.Nod
 	if ast == nil {
 		return input
 	}
-	conditions := conjuncts(b.condition(s, inWhere, ast.Expr))
-	b.noteEqualities(conditions)
-	return &plan.Filter{Input: input, Conditions: b.withTextKeys(conditions)}
+	condition := b.condition(s, inWhere, ast.Expr)
+	b.noteEqualities(conjuncts(condition))
+	return filter(input, condition)
 }
 
 func (b *binder) condition(s *scope, in clause, ast sqlparser.Expr) expr.Expr {

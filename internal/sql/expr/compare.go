@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // Op is a comparison operator.
@@ -78,31 +77,6 @@ func (b *Builder) CompareExactly(op Op, left, right Expr) (*Comparison, error) {
 	}
 	return &Comparison{op, steady(operands[0]), steady(operands[1]), order}, nil
 }
-
-// IntegerAndText returns the two columns, if a condition is an equality of an integer and text.
-func IntegerAndText(condition Expr) (integer, text *Column) {
-	c, ok := condition.(*Comparison)
-	if !ok || c.Op != Equal {
-		return nil, nil
-	}
-	for _, sides := range [...][2]Expr{{c.Left, c.Right}, {c.Right, c.Left}} {
-		integer, isColumn := sides[0].(*Column)
-		if cast, ok := sides[1].(*call); ok && isColumn && cast.f == coercion && !cast.written && types.IsInteger(integer.T) {
-			if text, ok := cast.args[0].(*Column); ok && kindOf(text.T) == kindText && c.Order == Order(decimalOrder{}) {
-				return integer, text
-			}
-		}
-	}
-	return nil, nil
-}
-
-// LookUp splits such an equality, so that text which is not wholly a number is a bad value only if the two are equal.
-// The first condition is silent, and serves as a join's key. The second changes no answer, and only judges the text.
-func LookUp(equality Expr, integer, text *Column) []Expr {
-	return []Expr{&Comparison{Equal, integer, apply(silentNumber, anyDecimal(), text), decimalOrder{}}, Is(equality, true)}
-}
-
-var silentNumber = &Function{Name: "as_key", Eval: func(a *Arguments) any { return a.at(0).decimal(nil) }}
 
 func (c *Comparison) Eval(env *Env) (any, error) {
 	left, err := c.Left.Eval(env)

@@ -32,15 +32,15 @@ func (c *change) needsCopyInMySQL(to *layout) bool {
 			if now.Generated != "" || to.bound.Load().parenthesised[i] != nil {
 				return true
 			}
-		case !redeclaresInPlace(&c.from.def.Columns[source], now) || !retypesInPlace(c.from.schema[source].Type, to.schema[i].Type, c.wasIndexed(now.ID)):
+		case !redeclaresInPlace(&c.from.def.Columns[source], now) || !retypesInPlace(c.from.schema[source].Type, to.schema[i].Type, isIndexed(to.def, now.ID)):
 			return true
 		}
 	}
 	return false
 }
 
-func (c *change) wasIndexed(id row.ColumnID) bool {
-	return slices.ContainsFunc(c.from.def.Indexes, func(index catalog.Index) bool {
+func isIndexed(t *catalog.Table, id row.ColumnID) bool {
+	return slices.ContainsFunc(t.Indexes, func(index catalog.Index) bool {
 		return slices.ContainsFunc(index.Parts, func(part catalog.Part) bool { return part.Column == id })
 	})
 }
