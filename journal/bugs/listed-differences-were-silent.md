@@ -19,3 +19,5 @@ A review found these in the [list of differences](../../docs/mysql-differences.m
 - **Another wrong guess.** That MySQL never reads a list of integers as years. `NOT IN` does, if it searches an index.
 - **Test.** The last scenarios of `as-in-mysql.txt` and `unlike-mysql.txt`, and `lacking-characters.txt`, in `sql/wire/testdata`.
 - **Cost.** Statements that release 0.3.0 ran may now be refused. Each error says what to write.
+
+The change to a computed `TIME` beside text [was later undone](values-that-a-last-tester-found-to-differ.md).

@@ -154,9 +154,7 @@ func comparesByMember(op Op, operands, varying []Expr) bool {
 // align coerces the operands in place, and returns the order in which they compare.
 func (b *Builder) align(op Op, operands []Expr) (Order, error) {
 	in := domainOf(op, operands)
-	if in == asSpans {
-		b.placeTextAmongTimes(op, operands)
-	} else if in == asStrings {
+	if in == asStrings {
 		collation, err := b.comparingCollation(op.String(), operands...)
 		if err != nil {
 			return nil, err
