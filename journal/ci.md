@@ -110,3 +110,9 @@ At a load of 170, and a lower priority than the other work, `TestNothingCommitsO
 - **`TestSlowACommittedDropUserObeysTheStoreTimeout`** got 50004 after 4.001 s, and CI then refused a commit for it. We feared a false "not committed". A stack showed that the statement failed in its first read of the accounts, before it had written anything, so the error was true.
   The test began its outage at the first segment of over 100 bytes, and that had been some other write. It now waits for the segment that holds the drop. It also took "disconnected" for a wrong answer to a dropped account, which is the documented one.
   Before, 14 of 24 processes failed side by side. After, none of 24 did, in three runs each.
+
+## One failure of 97913d3a
+
+Every step passed but `race-others`, in which a `CALL` made 154 allocations against a limit of 152. One was new: a fix had made a variable of `BEGIN` escape, and that is mended.
+But 85356c08 already gave 152 or 153 under the detector, so it had passed by luck. We blamed the detector's dropping of pooled objects, and looked at 20,000 runs in place of 200. That failed 36 times in 40.
+Allocations are now counted only without the detector, by `make test`, against the same limits.

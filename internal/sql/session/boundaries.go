@@ -127,7 +127,7 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 	if err := b.takeSnapshot(ctx); err != nil {
 		b.tx.abort()
 		if b.run.depth == 0 {
-			b.run.inherited = &characteristics{&readOnly, level}
+			b.run.inherited = &characteristics{new(readOnly), level}
 		}
 		return err
 	}

@@ -54,6 +54,9 @@ func endsWithStatus(reply []byte) bool {
 
 // The count is the whole process's, so it is taken from the run that background work has disturbed least.
 func TestPointStatementsAllocateLittle(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make race is short, and the detector changes the counts; make test has the real ones")
+	}
 	r := newRig(t, wire.Config{})
 	r.dial("root@/d").must("create table photos (id bigint primary key, title varchar(80), sold bigint not null)",
 		"create table licences (id bigint primary key, photo bigint, key (photo))", "insert into photos values (1, 'fern', 1000)",
