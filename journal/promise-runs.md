@@ -447,3 +447,9 @@ It did not exercise seven of the promises, wrong clocks, freezes, mixed versions
 
 Another tester ran them on a12f9e84 and 72122eda, with 38 faults. None of 18,100 acknowledged writes was lost, and 62 of the 63 rules held.
 The other, on documented errors, met 1137 from temporary tables 62 and 219 times. That error is new, and follows an unknown outcome. In the first run a `COMMIT` had just got 50002; the second was not traced.
+
+## The last check of release 0.4.0
+
+An independent tester's own checker ran on 97913d3a, on 24 cores, in 383 s. It has loads under faults, directed scenes, a roll from 0.3.0, wrong clocks, and emulators of GCS and Azure.
+Of the 102 promises on its list, 99 held in the clauses that it tries, and three broke only by known issues that it runs: memory after a huge commit, a spare's idle requests, and a replayed reader that blocks a writer. It does not run the other known issues.
+Its fastest load made 610,978 commits through six faults, at a median of 8,272 a second between them. It had no terabytes, no fourteen days and no real cloud service.
