@@ -2,6 +2,7 @@ package test
 
 import (
 	"bufio"
+	"cmp"
 	"database/sql"
 	"encoding/json"
 	"flag"
@@ -353,39 +354,53 @@ func TestABackupThatIsScatteredOverTheNodesFails(t *testing.T) {
 	}
 }
 
-var writeBackup = flag.Bool("write-backup", false, "have TestAnOldBackupIsRecovered write its sample, which must not exist")
+var writeBackup = flag.String("write-backup", "", "the `release` whose sample TestAnOldBackupIsRecovered is to write, with -previous as its program")
 
-// Never replace this sample to make the test pass: users have backups like it.
+// Never replace a sample to make the test pass: users have backups like it.
 func TestAnOldBackupIsRecovered(t *testing.T) {
 	t.Parallel()
-	const sample = "testdata/backup-0.3.0.zip"
-	if _, err := os.Stat(sample); err != nil && *writeBackup {
-		dir := t.TempDir()
-		s := startSite(t, "--store", "file://"+dir+"/source")
-		at := s.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE ROLE seller", "GRANT SELECT ON shop.photo TO seller",
-			"CREATE USER clerk IDENTIFIED BY 'secret' DEFAULT ROLE seller", "CALL varve.set_default_retention('30d')", addPhoto("shop", "fern"))
-		must(t, os.WriteFile(dir+"/time", []byte(at), 0o644))
-		s.varve(0, "", "backup", "--all", "--to", "file://"+dir+"/vault")
-		s.commit(addPhoto("shop", "moss"), "CALL varve.branch('shop', 'twig')", addPhoto("twig", "reed"))
-		s.varve(0, "", "backup", "--all", "--to", "file://"+dir+"/vault")
-		s.Stop()
-		zipFolder(t, dir, sample)
+	if *writeBackup != "" {
+		writeSampleBackup(t, "testdata/backup-"+*writeBackup+".zip")
 	}
-	dir, s := unzipped(t, sample), startSite(t)
-	url := "file://" + dir + "/vault"
-	s.varve(0, "2 rows.*no corruption", "check", "shop", "--store", "file://"+dir+"/source") // whose manifest has a pin
-	s.varve(0, "3 rows.*no corruption", "check", "twig", "--store", url)
-	s.varve(0, "", "recover", "--all", "--from", url)
-	const shop = "d018be9fd6138ce2d2874279159a40e3"
-	s.varve(2, "give an ID.*"+shop, "recover", "shop", "--from", url, "--as", "early", "--to", readFile(t, dir+"/time"))
-	s.varve(0, "", "recover", shop, "--from", url, "--as", "early", "--to", readFile(t, dir+"/time"))
-	s.varve(0, "shop +live +720h", "history")
-	clerk, err := sql.Open("mysql", "clerk:secret@tcp("+s.MySQL+")/")
-	must(t, err)
-	defer clerk.Close()
-	expectPhotos(t, clerk, "shop.photo", "fern,moss")
-	expectPhotos(t, s.root, "twig.photo", "fern,moss,reed")
-	expectPhotos(t, s.root, "early.photo", "fern")
+	// A backup of release 0.3.0 has no history of names, so a recovery to a time needs the database's ID.
+	for release, id := range map[string]string{"0.3.0": "d018be9fd6138ce2d2874279159a40e3", "0.4.0": ""} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			dir, s := unzipped(t, "testdata/backup-"+release+".zip"), startSite(t)
+			url, at := "file://"+dir+"/vault", readFile(t, dir+"/time")
+			s.varve(0, "2 rows.*no corruption", "check", "shop", "--store", "file://"+dir+"/source") // whose manifest has a pin
+			s.varve(0, "3 rows.*no corruption", "check", "twig", "--store", url)
+			s.varve(0, "", "recover", "--all", "--from", url)
+			if id != "" {
+				s.varve(2, "give an ID.*"+id, "recover", "shop", "--from", url, "--as", "early", "--to", at)
+			}
+			s.varve(0, "", "recover", cmp.Or(id, "shop"), "--from", url, "--as", "early", "--to", at)
+			s.varve(0, "shop +live +720h", "history")
+			clerk, err := sql.Open("mysql", "clerk:secret@tcp("+s.MySQL+")/")
+			must(t, err)
+			defer clerk.Close()
+			expectPhotos(t, clerk, "shop.photo", "fern,moss")
+			expectPhotos(t, s.root, "twig.photo", "fern,moss,reed")
+			expectPhotos(t, s.root, "early.photo", "fern")
+		})
+	}
+}
+
+// writeSampleBackup is run by hand after each release, with that release's program as -previous.
+func writeSampleBackup(t *testing.T, path string) {
+	dir, rig := t.TempDir(), clustertest.Start(t)
+	rig.UseBuild("node", *previous)
+	rig.UseBuild("admin", *previous)
+	node := clustertest.StartNode(t, rig, "node", "--store", "file://"+dir+"/source")
+	s := site{t, rig, node, clustertest.Connect(t, node.MySQL, "")}
+	at := s.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE ROLE seller", "GRANT SELECT ON shop.photo TO seller",
+		"CREATE USER clerk IDENTIFIED BY 'secret' DEFAULT ROLE seller", "CALL varve.set_default_retention('30d')", addPhoto("shop", "fern"))
+	must(t, os.WriteFile(dir+"/time", []byte(at), 0o644))
+	s.varve(0, "", "backup", "--all", "--to", "file://"+dir+"/vault")
+	s.commit(addPhoto("shop", "moss"), "CALL varve.branch('shop', 'twig')", addPhoto("twig", "reed"))
+	s.varve(0, "", "backup", "--all", "--to", "file://"+dir+"/vault")
+	s.Stop()
+	zipFolder(t, dir, path)
 }
 
 func TestWhoMayNameAStoreAndWhichOnes(t *testing.T) {

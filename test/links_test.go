@@ -75,20 +75,21 @@ func TestPathsInDocumentsExist(t *testing.T) {
 	}
 }
 
-// A change rewrites what it outdates, and history goes to the journal. A new feature's page may raise the last limit.
-func TestTheManualStaysShort(t *testing.T) {
-	const knownIssues = "docs/known-issues.md" // has its own limit, so that no bug goes unlisted for want of room
-	for pattern, most := range map[string]int{"README.md": 1100, "CHANGELOG.md": 3100, "docs/*.md": 49151, knownIssues: 2300} {
-		pages, err := filepath.Glob("../" + pattern)
-		must(t, err)
-		words := 0
-		for _, page := range pages {
-			if pattern == knownIssues || page != "../"+knownIssues {
-				words += len(strings.Fields(readFile(t, page)))
-			}
+// A guide that outgrows its limit is split by topic, or gives its rare cases to the reference, which has no limit.
+func TestEachGuideStaysShort(t *testing.T) {
+	const mostInReadme, mostInGuide = 1100, 3000
+	reference := []string{"architecture.md", "errors.md", "format.md", "functions.md", "known-issues.md", "mysql-differences.md", "promises.md"}
+	guides, err := filepath.Glob("../docs/*.md")
+	must(t, err)
+	limits := map[string]int{"../README.md": mostInReadme}
+	for _, guide := range guides {
+		if !slices.Contains(reference, filepath.Base(guide)) {
+			limits[guide] = mostInGuide
 		}
-		if words > most {
-			t.Errorf("%s has %d words, and may have %d", pattern, words, most)
+	}
+	for page, most := range limits {
+		if words := len(strings.Fields(readFile(t, page))); words > most {
+			t.Errorf("%s has %d words, and may have %d", page, words, most)
 		}
 	}
 }

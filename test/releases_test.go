@@ -149,7 +149,7 @@ func unzipped(t *testing.T, path string) (dir string) {
 // TestEveryReleasesBucketMigratesWhole follows docs/upgrading.md. Never replace a bucket to make it pass: users have buckets like it.
 func TestEveryReleasesBucketMigratesWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"5d68489", "9286bba", "0a20bc70", "800e9b95"} {
+	for _, release := range []string{"5d68489", "9286bba", "0a20bc70", "800e9b95", "75499bec"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			dir := unzipped(t, "testdata/releases/"+release+".zip")

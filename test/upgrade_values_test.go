@@ -30,9 +30,6 @@ func TestUpgradeForwardsValuesIntact(t *testing.T) {
 			expectBytesIntact(t, db)
 			expectKeptBytesIntact(t, db)
 			expectNoPretendedLock(t, db)
-			if through == upgraded {
-				expectNewSyntaxRefused(t, db)
-			}
 		})
 	}
 }
@@ -127,20 +124,21 @@ func expectNoPretendedLock(t *testing.T, db *sql.DB) {
 }
 
 // Release 0.3.0 had FIND_IN_SET count only the members of a SET's value, and gave the same answers as this build for plain arithmetic.
-func TestUpgradeCorrectsTheValuesThatThePreviousReleaseComputed(t *testing.T) {
+// The sample is what that release stored for these statements, in a database named d:
+//
+//	CREATE TABLE kept (s SET('a', 'b', 'c'), g INT AS (FIND_IN_SET('b', s)) STORED); INSERT INTO kept (s) VALUES ('b'), ('a,b');
+//	CREATE TABLE keyed (s SET('a', 'b', 'c'), g INT AS (FIND_IN_SET('b', s)), KEY (g)); INSERT INTO keyed (s) VALUES ('b'), ('a,b');
+//	CREATE TABLE same (n INT, g INT AS (n + 1) STORED); INSERT INTO same (n) VALUES (1)
+func TestUpgradeCorrectsTheValuesThatAnEarlierReleaseComputed(t *testing.T) {
 	needPreviousRelease(t)
 	t.Parallel()
-	dir := t.TempDir()
+	dir := unzipped(t, "testdata/computed-0.3.0.zip")
 	r, node := serveBucket(t, dir, *previous)
 	serveWith := func(build string) *sql.DB {
 		node.Stop()
 		r, node = serveBucket(t, dir, build)
 		return clustertest.Connect(t, node.MySQL, "d")
 	}
-	execute(t, clustertest.Connect(t, node.MySQL, ""), `CREATE DATABASE d; USE d;
-		CREATE TABLE kept (s SET('a', 'b', 'c'), g INT AS (FIND_IN_SET('b', s)) STORED); INSERT INTO kept (s) VALUES ('b'), ('a,b');
-		CREATE TABLE keyed (s SET('a', 'b', 'c'), g INT AS (FIND_IN_SET('b', s)), KEY (g)); INSERT INTO keyed (s) VALUES ('b'), ('a,b');
-		CREATE TABLE same (n INT, g INT AS (n + 1) STORED); INSERT INTO same (n) VALUES (1)`)
 	const write = "INSERT INTO kept (s) VALUES ('c'); INSERT INTO keyed (s) VALUES ('c'); DELETE FROM keyed WHERE s = 'c'; ALTER TABLE same FORCE"
 	db := serveWith(thisBuild)
 	out, err := r.Command("check", "check", "d", "--deep", "--store", "file://"+dir).CombinedOutput()
@@ -174,22 +172,4 @@ func TestUpgradeLetsATemporaryTableMoveToThePreviousRelease(t *testing.T) {
 	execute(t, db, "CREATE DATABASE d; USE d; CALL varve.move('d', '"+names[1]+"')")
 	execute(t, db, "CREATE TEMPORARY TABLE t (n INT, g INT AS (n + 1) STORED); INSERT INTO t (n) VALUES (1); CALL varve.move('d', '"+names[0]+"')")
 	expectRows(t, db, "SELECT * FROM t", "1|2")
-}
-
-// expectNewSyntaxRefused requires a clear error that leaves the transaction open, for what the owner could not parse.
-func expectNewSyntaxRefused(t *testing.T, db *sql.DB) {
-	execute(t, db, "CREATE TABLE novel (id INT)")
-	tx, err := db.Begin()
-	must(t, err)
-	_, err = tx.Exec("INSERT novel VALUES (1)")
-	must(t, err)
-	for statement, args := range map[string][]any{
-		"LOAD DATA LOCAL INFILE 'rows' INTO TABLE novel FIELDS TERMINATED BY 0x09": nil,
-		"SELECT SUM(id) OVER (ROWS ? PRECEDING) FROM novel":                        {1},
-	} {
-		if _, err := tx.Exec(statement, args...); err == nil || !strings.Contains(err.Error(), "varve upgrade") {
-			t.Errorf("%s: %v", statement, err)
-		}
-	}
-	must(t, tx.Commit())
 }

@@ -132,9 +132,6 @@ func (b *backupRun) callUntil(ctx context.Context, hopeless func(error) bool, su
 // seeOff starts a last round for each database that has lost a name, or with "" has been dropped, since the backup began.
 func (b *backupRun) seeOff(ctx context.Context, name string) error {
 	departures, err := b.call(ctx, "dropped databases", "backup_departures", name, b.to)
-	if hasCode(err, sqlerr.UnknownDatabase) { // which is how a node of 0.3.0, during an upgrade, says that it has no such procedure
-		return nil
-	}
 	for _, d := range departures {
 		if _, begun := b.departed.LoadOrStore(d["id"]+d["until"], true); !begun {
 			b.workers.Go(func() {

@@ -11,8 +11,10 @@ const (
 	Release020 Cluster = 56
 	// Release030 is every stored format and message that release 0.3.0 added.
 	Release030 Cluster = 57
-	// Release040 is every stored format and message that release 0.4.0 adds.
+	// Release040 is every stored format and message that release 0.4.0 added.
 	Release040 Cluster = 58
+	// Release050 is every stored format and message that release 0.5.0 adds.
+	Release050 Cluster = 59
 )
 
 const (
@@ -22,9 +24,9 @@ const (
 	// migrated first, so SQL needs no gate for anything older.
 	OldestServed = Release020
 	// Previous is the previous release's. A node that lacks it is no peer, so a message needs no gate for it.
-	Previous = Release030
+	Previous = Release040
 	// Latest is this build's.
-	Latest = Release040
+	Latest = Release050
 )
 
 // Changes is what finalising Latest turns on, for "varve upgrade" to list.

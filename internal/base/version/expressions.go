@@ -15,7 +15,7 @@ const (
 	PlainNumbers int = 6
 	// DecodedLiterals takes a literal of bytes for text in the set of the column beside it. It is the last of release 0.2.0.
 	DecodedLiterals int = 7
-	// LatestExpressions is this build's, and is stamped once Latest is finalised. Raise it in each release that changes an answer.
+	// LatestExpressions is this build's, and is stamped once Release040 is finalised. Raise it in each release that changes an answer.
 	// Release 0.3.0 has 8.
 	LatestExpressions int = 9
 )

@@ -18,7 +18,7 @@ package version
 import "runtime/debug"
 
 // Release is the release that this source is, or is on its way to becoming.
-const Release = "0.4.0"
+const Release = "0.5.0"
 
 // archived is the name that scripts/release has the linker give to a build.
 var archived string

@@ -40,7 +40,7 @@ func TestAnEarlierReleasesStoreIsServedButItsNodeIsNoPeer(t *testing.T) {
 	if err := Supported.CheckServes(Release020); err != nil {
 		t.Error(err)
 	}
-	if err := Supported.CheckPeer(Range{Initial, Release020}); !errors.Is(err, ErrIncompatible) {
-		t.Errorf("a node of release 0.2.0 gives %v", err)
+	if err := Supported.CheckPeer(Range{Release020, Release030}); !errors.Is(err, ErrIncompatible) {
+		t.Errorf("a node of release 0.3.0 gives %v", err)
 	}
 }

@@ -76,9 +76,6 @@ func (g *grammar) frameBound() *sqlparser.FrameBound {
 		distance = &sqlparser.IntervalExpr{Expr: g.nullOrLiteral(), Unit: g.spelling(simpleUnits...)}
 	} else {
 		g.require(g.peek().Kind == Number || g.sees("?"))
-		if g.sees("?") {
-			g.statement.NewSyntax = "A parameter in a window's frame"
-		}
 		distance = g.literal()
 	}
 	return &sqlparser.FrameBound{Expr: distance, Type: expectPhrase(g, measuredBounds)}

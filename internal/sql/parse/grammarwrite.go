@@ -193,7 +193,6 @@ func (g *grammar) lineFormat() *sqlparser.Lines {
 
 func (g *grammar) separator() *sqlparser.SQLVal {
 	if g.peek().Kind == Bytes {
-		g.statement.NewSyntax = "A separator that is given as bytes"
 		return g.bytesLiteral()
 	}
 	return g.textLiteral()

@@ -50,7 +50,9 @@ func stampFor(t *catalog.Table, finalised bool) int {
 
 // isFinalised reports whether the previous release is gone for good. It is false in a stand-in, which has no rows,
 // and for a temporary table, which may follow its session to any node.
-func (d *Database) isFinalised() bool { return d.private == nil && d.writesFormatsOf(version.Latest) }
+func (d *Database) isFinalised() bool {
+	return d.private == nil && d.writesFormatsOf(version.Release040)
+}
 
 func (d *Database) writesFormatsOf(v version.Cluster) bool {
 	return d.private != nil || d.m != nil && d.m.Source().Active(v)
