@@ -11,7 +11,7 @@ LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTh
 AZURITE := bin/azurite/node_modules/.bin/azurite-blob
 STORES := bin/versitygw bin/minio/bin/minio bin/fake-gcs-server $(AZURITE)
 
-.PHONY: promises-gcs promises-azure long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional verify-replicas race-leases race-others surveys
+.PHONY: promises-gcs promises-azure long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional verify-replicas race-leases race-others surveys stress
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck promisecheck-overload known-bugs slow
 
 build:
@@ -148,6 +148,10 @@ race-leases:
 
 race-others:
 	$(RACE) $$(go list -tags $(TAGS) ./... | grep -Ev 'varve/(test|internal/cluster|internal/server)$$')
+
+# Each new or changed test, 100 times, under the detector and load. The script lists its options.
+stress:
+	scripts/stress
 
 lint: bin/staticcheck
 	@test -z "$$(gofmt -l .)" || { gofmt -d .; exit 1; }
