@@ -95,8 +95,8 @@ func typeIn(t *testing.T, shell *exec.Cmd, steps []step, ours *strings.Replacer)
 }
 
 // startDev runs varve dev until the test ends, and returns what it printed on starting.
-func startDev(t *testing.T, dir string) (said string) {
-	dev := exec.Command("bin/varve", "dev")
+func startDev(t *testing.T, dir string, flags ...string) (said string) {
+	dev := exec.Command("bin/varve", append([]string{"dev"}, flags...)...)
 	dev.Dir, dev.Env, dev.Stderr = dir, append(os.Environ(), "VARVE_PORT=0"), t.Output()
 	stdout, err := dev.StdoutPipe()
 	must(t, err)

@@ -9,7 +9,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -19,23 +21,32 @@ import (
 )
 
 type devOptions struct {
-	dir, latency string
-	port, nodes  int
+	dir, latency, nodeProgram string
+	port, nodes               int
+	zoneDelay                 time.Duration
+	serveFlags                []string
 }
 
 func newDevCommand() *cobra.Command {
 	var options devOptions
 	cmd := &cobra.Command{
-		Use:   "dev",
+		Use:   "dev [-- SERVE_FLAG...]",
 		Short: "Run a simulated store, etcd and a cluster on this machine",
 		Long: `Run a simulated store, etcd and a cluster of nodes on this machine, each as its own process.
 
 The store is as slow as S3, and keeps its data in --dir between runs. Kill or pause any node, or
-etcd, to see the rest carry on. Ctrl-C stops everything cleanly.`,
+etcd, to see the rest carry on. Ctrl-C stops everything cleanly.
+
+With --zone-delay, each node is in a zone of its own, and its peers are that far away. Flags after
+"--" go to each node's "varve serve".`,
 		Example: `  varve dev
-  varve dev --dir /tmp/varve --port 3307 --latency 0`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+  varve dev --dir /tmp/varve --port 3307 --latency 0
+  varve dev --zone-delay 1.5ms -- --memory 4GiB`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
+				return usageError(`unexpected argument %q; flags for the nodes go after "--"`, args[0])
+			}
+			options.serveFlags = args
 			if err := runDev(cmd.Context(), cmd.OutOrStdout(), options); !errors.Is(err, context.Canceled) {
 				return err
 			}
@@ -47,12 +58,17 @@ etcd, to see the rest carry on. Ctrl-C stops everything cleanly.`,
 	flags.IntVar(&options.port, "port", 3306, "the first node's port for MySQL clients, and the others follow; 0 picks free ones")
 	flags.IntVar(&options.nodes, "nodes", 3, "how many nodes")
 	flags.StringVar(&options.latency, "latency", "50ms-200ms", "`delay` of each request to the store")
+	// It gains nothing, and is off because a trial needs no delay. Turn it on to measure, since loopback hides every trip between nodes. Journal: three-zones.md.
+	flags.DurationVar(&options.zoneDelay, "zone-delay", 0, "round trip between any two nodes, such as 1.5ms")
+	flags.StringVar(&options.nodeProgram, "node-program", "", "`path` of another build of varve, to run as the nodes")
 	return cmd
 }
 
 func runDev(ctx context.Context, out io.Writer, options devOptions) error {
 	if options.nodes < 1 {
 		return usageError("--nodes must be at least 1")
+	} else if options.zoneDelay < 0 {
+		return usageError("--zone-delay cannot be negative")
 	}
 	if err := new(simstore.Delay).UnmarshalText([]byte(options.latency)); err != nil {
 		return usageError("--latency: %w", err)
@@ -75,7 +91,16 @@ func runDev(ctx context.Context, out io.Writer, options devOptions) error {
 	}
 	fmt.Fprintf(out, "etcd   pid %-7d %s\n", etcd.PID(), etcd.URL)
 
-	nodes, err := startNodes(ctx, r, etcd, options)
+	var zones *devZones
+	if options.zoneDelay > 0 {
+		if zones, err = startDevZones(options.nodes, options.zoneDelay); err != nil {
+			return err
+		}
+		defer zones.close()
+		fmt.Fprintf(out, "zones  pid %-7d http://%s\n", os.Getpid(), zones.counters.Addr())
+	}
+
+	nodes, err := startNodes(ctx, r, etcd, zones, options)
 	if err != nil {
 		return err
 	}
@@ -92,7 +117,7 @@ func runDev(ctx context.Context, out io.Writer, options devOptions) error {
 	return watchDev(ctx, out, r, etcd, nodes)
 }
 
-func startNodes(ctx context.Context, r *localcluster.Rig, etcd *localcluster.Etcd, options devOptions) ([]*localcluster.Node, error) {
+func startNodes(ctx context.Context, r *localcluster.Rig, etcd *localcluster.Etcd, zones *devZones, options devOptions) ([]*localcluster.Node, error) {
 	nodes := make([]*localcluster.Node, options.nodes)
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range nodes {
@@ -100,8 +125,13 @@ func startNodes(ctx context.Context, r *localcluster.Rig, etcd *localcluster.Etc
 		if options.port != 0 {
 			port = options.port + i
 		}
+		flags := append(etcd.Join(name), "--listen", fmt.Sprint("127.0.0.1:", port))
+		if zones != nil {
+			flags = append(flags, zones.flags(i)...)
+		}
+		r.UseBuild(name, options.nodeProgram)
 		group.Go(func() (err error) {
-			nodes[i], err = r.StartNode(ctx, name, append(etcd.Join(name), "--listen", fmt.Sprint("127.0.0.1:", port))...)
+			nodes[i], err = r.StartNode(ctx, name, slices.Concat(flags, options.serveFlags)...)
 			return err
 		})
 	}

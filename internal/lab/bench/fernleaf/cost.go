@@ -25,6 +25,8 @@ type Cost struct {
 	BytesWritten float64 `json:"store_bytes_written,omitzero"`
 	BytesRead    float64 `json:"store_bytes_read,omitzero"`
 	Dollars      float64 `json:"store_dollars,omitzero"`
+	// Only "varve dev --zone-delay" reports this.
+	ZoneBytes float64 `json:"bytes_across_zones,omitzero"`
 }
 
 // Names of counters. Most are those of /metrics.
@@ -33,6 +35,9 @@ const (
 	serverCPU    = "process_cpu_seconds_total"
 	serverStarts = "process_start_time_seconds"
 )
+
+// ZoneBytesMetric counts the bytes that have passed between the zones of "varve dev".
+const ZoneBytesMetric = "varve_dev_zone_bytes_total"
 
 // counters are summed over all servers.
 type counters map[string]float64
@@ -52,6 +57,7 @@ func costOf(before, after counters, units int64) *Cost {
 		BytesWritten:    each(`varve_store_bytes_total{direction="written"}`),
 		BytesRead:       each(`varve_store_bytes_total{direction="read"}`),
 		Dollars:         each("varve_store_dollars_total"),
+		ZoneBytes:       each(ZoneBytesMetric),
 	}
 }
 

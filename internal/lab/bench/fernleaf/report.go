@@ -158,6 +158,9 @@ func (t *Traffic) printCost(out io.Writer, workload Workload) {
 	if c.ServerCPUMicros > 0 {
 		fmt.Fprintf(out, ", server CPU %.0f us", c.ServerCPUMicros)
 	}
+	if c.ZoneBytes > 0 {
+		fmt.Fprintf(out, ", %.0f bytes across zones", c.ZoneBytes)
+	}
 	if c.Dollars > 0 {
 		const secondsInMonth = 30 * 24 * 3600
 		fmt.Fprintf(out, ", %.3f restarts in the server\n", c.Restarts)
