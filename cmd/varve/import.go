@@ -19,7 +19,7 @@ func newImportCommand() *cobra.Command {
 		Use:   "import DB {FILE... | --from URL}",
 		Short: "Load mysqldump, mydumper or CSV files, or move in from a running server",
 		Long: `Load a dump as the new database DB, or with --table load CSV files into an empty table of DB.
-A directory is taken for mydumper's. Files may be compressed, as .gz or .zst. A file may be an
+A directory is one of mydumper, Dumpling or mysqldump --tab. Files may be .gz or .zst. A file may be an
 object at s3://, gs:// or azblob://, where the name of a directory ends in a slash.
 
 Rows are sorted and written straight into pages, so indexes cost little and the rate does not fall
@@ -59,12 +59,18 @@ no other writes until "varve cutover".`,
 	flags.StringVar(&csv.Null, "null", `\N`, "the `text` of a CSV field that is NULL, when it is not in quotes")
 	flags.StringVar(&csv.Encoding, "encoding", "utf-8", "the `name` of the encoding of CSV files that have no byte order mark, such as windows-1252")
 	flags.StringVar(&csv.DateOrder, "date-order", "", "the `order` of a CSV date that does not begin with its year: dmy or mdy")
+	flags.IntVar(&csv.SkipLines, "skip-lines", 0, "pass over so many `lines` at the start of each CSV file, such as a title")
+	flags.StringArrayVar(&csv.IgnoreColumns, "ignore-column", nil, "leave out the CSV column of this `name`, or with --header=false at this position; may be repeated")
+	flags.StringVar(&cfg.Escapes, "escapes", "", "the `meaning` of a backslash in CSV: mysql for an escape, as INTO OUTFILE writes it, or none for text (needed only if it could be either)")
+	flags.StringVar(&csv.Quotes, "quotes", "", "the `kind` of quotes that may enclose a CSV field: double or none (needed only if they could be text, as INTO OUTFILE writes them)")
 	separator := flags.String("separator", "", "the `character` between CSV fields; \\t is a tab (default: whichever of , ; \\t | fits the table)")
 	decimal := flags.String("decimal", "", "the decimal `mark` of CSV numbers, . or , (needed only for those such as 1.234 that could be read in two ways)")
 	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
 		switch err := setMarks(&csv, *separator, *decimal); {
 		case err != nil:
 			return nil, "", err
+		case !slices.Contains([]string{"", importer.MySQLEscapes, importer.None}, cfg.Escapes):
+			return nil, "", usageError("--escapes must be mysql or none")
 		case cfg.Connections < 1 || cfg.Connections > 32:
 			return nil, "", usageError("--connections must be from 1 to 32")
 		case move.From != "" && (len(args) > 1 || csv.Table != "" || cfg.Replace || cfg.AllowWarnings):
@@ -97,6 +103,12 @@ func setMarks(csv *importer.CSV, separator, decimal string) error {
 		return usageError("--separator: %q is not one character that can separate fields", separator)
 	case !slices.Contains([]string{"", ".", ","}, decimal):
 		return usageError("--decimal must be a point or a comma")
+	case !slices.Contains([]string{"", importer.DoubleQuotes, importer.None}, csv.Quotes):
+		return usageError("--quotes must be double or none")
+	case csv.SkipLines < 0:
+		return usageError("--skip-lines must not be negative")
+	case csv.Table == "" && (csv.SkipLines > 0 || csv.IgnoreColumns != nil || csv.Quotes != ""):
+		return usageError("--skip-lines, --ignore-column and --quotes are for CSV files, whose table --table names")
 	case !slices.Contains([]string{"", "dmy", "mdy"}, csv.DateOrder):
 		return usageError("--date-order must be dmy or mdy")
 	}

@@ -31,6 +31,7 @@ type statement struct {
 	kind     kind
 	text     string
 	original string // the name by which it may refer to the dump's database
+	table    string // that it creates
 	empties  string // the table of a DELETE
 }
 

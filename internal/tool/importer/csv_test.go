@@ -190,3 +190,69 @@ func TestAFileWithNoHeaderIsReadInOneWayOrRefused(t *testing.T) {
 		}
 	}
 }
+
+// expectRows loads a file into a table of an id and a text. want is the texts, or after "!" a part of the refusal.
+func (f *fixture) expectRows(text string, cfg importer.Config, format importer.CSV, want string) {
+	f.Helper()
+	f.exec("create database if not exists shop; drop table if exists shop.t; create table shop.t (id int primary key, v text)")
+	format.Table, format.Null, cfg.CSV = "t", `\N`, &format
+	err := f.newImport(cfg, f.write("t.csv", text)).Run(f.Context())
+	if cure, refused := strings.CutPrefix(want, "!"); refused != (err != nil) || refused && !strings.Contains(err.Error(), cure) {
+		f.Errorf("%q: want %q, got %v", text, want, err)
+	} else if !refused {
+		f.expect(fmt.Sprintf("select group_concat(coalesce(v, 'null') order by id separator '|') from shop.t -- %q", text), want)
+	}
+}
+
+func TestABackslashIsTextOrAnEscapeOnlyIfThatIsSure(t *testing.T) {
+	f := newFixture(t)
+	const mysql, none, unsure = importer.MySQLEscapes, importer.None, "!or --escapes mysql"
+	for _, c := range []struct{ text, escapes, quotes, want string }{
+		{"1\tD:\\\\shoots\n2\t\\N\n", "", "", unsure},
+		{"1\tD:\\\\shoots\n2\t\\N\n", mysql, "", `D:\shoots|null`},
+		{"1\tD:\\\\shoots\n2\t\\N\n", none, "", `D:\\shoots|null`},
+		{"1\ta\\\nb\n", "", "", unsure},
+		{"1\ta\\nb\n", "", "", unsure},
+		{"1,a\\,b\n", "", "", unsure},
+		{"1,\"a \\\"b\\\"\"\n", "", "", unsure},
+		{"1,\"a\\nb\"\n", "", "", unsure},
+		{"1,a\\0\n", "", "", unsure},
+		{"1\ta\\\nb\\\tc\\0\n2\t\\\\N\n3\td\r\n4\t\n", mysql, "", "a\nb\tc\x00|\\N|d\r|"},
+		{"1,\"a \\\"b\\\"\"\r\n2,c\nd\r\n", mysql, "", "a \"b\"|c\nd"},
+		{"1,D:\\shoots\n", mysql, "", "!--escapes none"},
+		{"1\tcut sho", mysql, "", "!cut short"},
+		{"1\t\"Fern\"\n", "", "", "!--quotes none"},
+		{"1\t\"Fern\" II\n", mysql, "", "!--quotes none"},
+		{"1\t\"Fern\"\n", mysql, none, `"Fern"`},
+		{"1\t\"Fern\"\n", "", importer.DoubleQuotes, "Fern"},
+		{"1,D:\\shoots\\nov\n2,\\N\n", "", "", `D:\shoots\nov|null`},
+		{"1,C:\\temp\\new\n", "", "", `C:\temp\new`},
+		{"1,\\\\nas\n2,\\\\nas\\photos\\\n", "", "", `\\nas|\\nas\photos\`},
+		{`1,"{""a"":""b\nc""}"`, "", "", `{"a":"b\nc"}`},
+	} {
+		f.expectRows(c.text, importer.Config{Escapes: c.escapes}, importer.CSV{Quotes: c.quotes}, c.want)
+	}
+}
+
+func TestTitlesAndExtraColumnsAreLeftOutOnlyOnRequest(t *testing.T) {
+	f := newFixture(t)
+	const titled, extra = "Our \"best photos\r\n\r\nid;v\r\n1;a\r\n", "id,Notes,v\n1,x,a\n"
+	for _, c := range []struct {
+		text   string
+		format importer.CSV
+		want   string
+	}{
+		{titled, importer.CSV{Header: true}, "!give --skip-lines 2"},
+		{titled, importer.CSV{Header: true, SkipLines: 2}, "a"},
+		{titled, importer.CSV{Header: true, SkipLines: 9}, "!ends within"},
+		{"Title\rid,v\r1,a\rx,b\r", importer.CSV{Header: true, SkipLines: 1}, "!t.csv:4:"},
+		{extra, importer.CSV{Header: true}, `!--ignore-column "Notes"`},
+		{extra, importer.CSV{Header: true, IgnoreColumns: []string{"notes"}}, "a"},
+		{",id,v\n0,1,a\n", importer.CSV{Header: true}, "!--ignore-column ''"},
+		{",id,v\n0,1,a\n", importer.CSV{Header: true, IgnoreColumns: []string{""}}, "a"},
+		{"x;1;y;a\n", importer.CSV{IgnoreColumns: []string{"3", "1"}}, "a"},
+		{"x,1,a\n", importer.CSV{IgnoreColumns: []string{"x"}}, "!position from 1 to 3"},
+	} {
+		f.expectRows(c.text, importer.Config{}, c.format, c.want)
+	}
+}

@@ -10,6 +10,7 @@ import (
 type dumpReader struct {
 	*lineReader
 	chunker
+	file      file
 	delimiter string
 	script    *script
 	rows      int64
@@ -17,10 +18,10 @@ type dumpReader struct {
 }
 
 func readDump(r *lineReader, f file, k chunker, sc *script) error {
-	d := &dumpReader{lineReader: r, chunker: k, delimiter: ";", script: sc}
+	d := &dumpReader{lineReader: r, chunker: k, file: f, delimiter: ";", script: sc}
 	firstLine, _, _ := bytes.Cut(r.peek(lookAhead), []byte("\n"))
 	d.refusesZeros, d.gainedCRs = true, bytes.HasSuffix(firstLine, []byte("\r"))
-	if f.fromMydumper {
+	if f.layout == byMydumper {
 		d.delimiter, sc.fromMydumper = ";\n", true
 		sc.modes = modes{} // each file has its own settings
 		sc.keys.off = true // as under its own loader
@@ -33,11 +34,13 @@ func readDump(r *lineReader, f file, k chunker, sc *script) error {
 	} else if d.atEnd() {
 		return badInput(d.Place, "the file is empty, so the program that was to write it has probably failed")
 	}
-	for {
+	for statements := 0; ; statements++ {
 		if err := d.skipBlanks(); err != nil {
 			return err
 		} else if d.err != nil { // a resumed import would take the open chunk for a full one
 			return d.err
+		} else if d.atEnd() && statements == 0 && !f.isSQL() {
+			return badInput(Place{f.path, 1}, "the file has no SQL but comments; if its lines are rows, name their table with --table")
 		} else if d.atEnd() {
 			return d.flush()
 		}
@@ -117,11 +120,33 @@ func (d *dumpReader) readStatement() error {
 	if err := d.flush(); err != nil {
 		return err
 	}
+	if d.file.layout == byMydumper {
+		if ts := d.script.modes.lex(string(text)); len(ts) > 0 && ts[0].Is("load") {
+			return d.readLoadData(at, ts)
+		}
+	}
 	s, err := d.script.statement(at, string(text))
 	if err != nil || s.kind == ignored {
 		return err
 	}
-	return d.to.statement(s)
+	if err := d.to.statement(s); err != nil || s.kind != createsTable {
+		return err
+	}
+	return d.afterCreateTable(s)
+}
+
+// afterCreateTable sees to the rows that a directory keeps in other files.
+func (d *dumpReader) afterCreateTable(s statement) error {
+	switch sc := d.script; d.file.layout {
+	case byTab:
+		return d.readTabRows(s, d.file.tabRows())
+	case byMydumper:
+		sc.tables[strings.TrimSuffix(d.file.name(), "-schema.sql")] = s.table
+		for _, column := range definedColumns(sc.modes.lex(s.text)) {
+			sc.definedBy[s.table] = append(sc.definedBy[s.table], column[0].Value())
+		}
+	}
+	return nil
 }
 
 // appendUntil copies text until done says so, which it asks only outside quotes and comments.
@@ -190,11 +215,10 @@ func (d *dumpReader) nextInString() (byte, bool) {
 }
 
 func (d *dumpReader) readInsert() error {
-	const values = "values"
 	at := d.Place
 	text, err := d.appendUntil(nil, func(text []byte) bool {
-		afterWord := len(text) > 0 && (isBlank(text[len(text)-1]) || text[len(text)-1] == ')')
-		return afterWord && d.startsWithWord(values) || d.startsWith(d.delimiter)
+		afterWord := len(text) > 0 && (isBlank(text[len(text)-1]) || text[len(text)-1] == ')' || text[len(text)-1] == '`')
+		return afterWord && (d.startsWithWord("values") || isNamed(text) && d.startsWithWord("value")) || d.startsWith(d.delimiter)
 	})
 	if err != nil {
 		return err
@@ -206,7 +230,8 @@ func (d *dumpReader) readInsert() error {
 	if err != nil {
 		return err
 	}
-	d.in.Discard(len(values))
+	d.in.Discard(len("value"))
+	_ = d.skip("s") || d.skip("S")
 	for more := true; more; more = d.skip(",") {
 		if err := d.skipBlanks(); err != nil {
 			return err
@@ -223,6 +248,12 @@ func (d *dumpReader) readInsert() error {
 		return badInput(d.Place, "a row is followed by %q, and not by a comma or the end of its statement", d.peek(20))
 	}
 	return nil
+}
+
+// isNamed reports whether the start of an INSERT ends with its list of columns, or with a name in backquotes. VALUE can also be the name of either.
+func isNamed(start []byte) bool {
+	start = bytes.TrimRight(start, " \t\r\n")
+	return bytes.HasSuffix(start, []byte(")")) || bytes.HasSuffix(start, []byte("`")) && !bytes.Contains(start, []byte("("))
 }
 
 // appendRow puts all strings in single quotes, since the server reads a long INSERT of those fastest.

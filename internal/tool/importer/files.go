@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,8 +26,7 @@ type file struct {
 	modified time.Time
 	version  string // of an object
 	open     func(context.Context) (io.ReadCloser, error)
-	// fromMydumper says that only a semicolon at the end of a line ends a statement.
-	fromMydumper bool
+	layout   layout
 }
 
 // name leaves out the suffix that says how the file is compressed.
@@ -53,7 +53,7 @@ func listFiles(ctx context.Context, paths []string, csv bool, lag time.Duration)
 	return files, nil
 }
 
-// listPath takes a directory for one that mydumper wrote, unless the input is CSV.
+// listPath takes a directory for a dump's, unless the input is CSV.
 func listPath(path string, csv bool) (files []file, _ error) {
 	info, err := os.Stat(path)
 	switch {
@@ -64,21 +64,23 @@ func listPath(path string, csv bool) (files []file, _ error) {
 	case !info.IsDir() || csv:
 		return nil, fmt.Errorf("%s is not a regular file: an import may have to read its input twice", path)
 	}
-	entries, err := os.ReadDir(path)
+	dir := filepath.Clean(path) + "/"
+	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case name == "lost+found":
+			return fs.SkipDir
+		case err != nil || entry.IsDir():
+			return err
+		}
+		if info, err = os.Stat(dir + name); err == nil {
+			files = append(files, localFile(dir+name, info))
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		f := file{path: filepath.Join(path, entry.Name())}
-		if f.isSQL() || f.isMetadata() {
-			if info, err = os.Stat(f.path); err != nil {
-				return nil, err
-			}
-			f = localFile(f.path, info)
-		}
-		files = append(files, f)
-	}
-	return orderMydumper(path, files)
+	return orderDirectory(dir, files)
 }
 
 func localFile(path string, info os.FileInfo) file {
@@ -126,7 +128,9 @@ func (f file) read(ctx context.Context, progress *atomic.Int64, decode decoder, 
 		text = decode(text)
 	}
 	r := newLineReader(text, f.path)
-	r.skip(byteOrderMark)
+	if !f.awaitsStatement() { // whose first value may begin with that character
+		r.skip(byteOrderMark)
+	}
 	err = use(r)
 	if r.err != nil {
 		return &BadInput{r.Place, r.err}

@@ -34,6 +34,9 @@ type Config struct {
 	Paths    []string // of files, or the URLs of objects
 	// CSV, unless it is nil, says that the files are the rows of one table, which exists and is empty.
 	CSV *CSV
+	// Escapes is MySQLEscapes if a backslash in delimited text is an escape, and None if it is text.
+	// If it is empty, a directory's layout decides, and a file that could be read either way is refused.
+	Escapes string
 	// Replace lets a dump take the place of a database that exists.
 	Replace bool
 	// AllowWarnings accepts values that the server changes to make them fit.
@@ -95,7 +98,11 @@ func New(ctx context.Context, cfg Config) (*Import, error) {
 	if err != nil {
 		return nil, err
 	}
-	im := &Import{Config: cfg, files: files, began: began, into: cfg.Database, name: fingerprint(files, numbering, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)}
+	how := []any{numbering, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings}
+	if cfg.Escapes != "" {
+		how = append(how, cfg.Escapes)
+	}
+	im := &Import{Config: cfg, files: files, began: began, into: cfg.Database, name: fingerprint(files, how...)}
 	if cfg.CSV == nil {
 		im.into = system.StagingName(cfg.Database, im.name)
 	} else if im.decode, err = decoderOf(cfg.CSV.Encoding); err != nil {
@@ -262,18 +269,30 @@ func (im *Import) importStatement(verb, table string) string {
 // readAll gives the whole input to a consumer. It returns what it has learnt of a dump.
 func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int64) (*script, error) {
 	whole := newScript(im.Database)
-	whole.acceptsMySQLsJSON = im.AcceptMySQLsJSON
+	whole.acceptsMySQLsJSON, whole.escapes = im.AcceptMySQLsJSON, im.Escapes
 	im.empty.Store(0)
 	for _, f := range im.files {
+		if f.awaitsStatement() {
+			whole.unread[f.name()] = func(use func(*lineReader) error) error { return f.read(ctx, progress, nil, use) }
+		}
+	}
+	for _, f := range im.files {
+		if f.awaitsStatement() {
+			continue
+		}
 		to.beginFile(f)
 		err := f.read(ctx, progress, im.decode, func(r *lineReader) error {
 			k := chunker{to: to, maxBytes: im.ChunkBytes}
-			if f.fromMydumper && f.isMetadata() {
+			switch {
+			case f.layout == byMydumper && f.isMetadata():
 				return whole.tally.readMetadata(r, f)
-			} else if im.CSV == nil {
+			case f.layout == byMydumper && f.extension() == ".csv":
+				return readDumplingsRows(r, f, k, whole)
+			case im.CSV == nil:
 				return readDump(r, f, k, whole)
 			}
-			empty, err := readCSV(r, values{CSV: im.CSV, mayRound: im.AllowWarnings, rawBits: map[*column]bool{}}, im.columns, k)
+			records := recordReader{lineReader: r, escapes: im.Escapes, quotes: im.CSV.Quotes}
+			empty, err := readCSV(records, values{CSV: im.CSV, mayRound: im.AllowWarnings, rawBits: map[*column]bool{}}, im.columns, k)
 			im.empty.Add(empty)
 			return err
 		})
@@ -289,7 +308,7 @@ func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int
 
 // checkListing refuses a directory or an object that was still being copied when it was listed.
 func (im *Import) checkListing(ctx context.Context) error {
-	if !slices.ContainsFunc(im.files, func(f file) bool { return f.fromMydumper || isURL(f.path) }) {
+	if !slices.ContainsFunc(im.files, func(f file) bool { return f.layout != alone || isURL(f.path) }) {
 		return nil
 	}
 	if slices.ContainsFunc(im.Paths, isURL) { // until then, listings and reads may all show what an object has replaced

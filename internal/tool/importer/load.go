@@ -108,7 +108,7 @@ func (p *pass) startOnSession(work func(*session) error) error {
 }
 
 func (p *pass) beginFile(f file) {
-	if !f.fromMydumper {
+	if f.layout != byMydumper {
 		return
 	}
 	p.settings = settings{list: p.settings.list + 1}

@@ -1,8 +1,6 @@
 package importer
 
 import (
-	"cmp"
-	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -28,35 +26,6 @@ func (f file) isSQL() bool { return strings.HasSuffix(f.name(), ".sql") }
 // isMetadata is true of the dump's, and of those in which some releases count the rows of one table.
 func (f file) isMetadata() bool {
 	return f.name() == "metadata" || strings.HasSuffix(f.name(), "-metadata")
-}
-
-// orderMydumper returns those of a directory's files that are to be read.
-func orderMydumper(dir string, all []file) (files []file, _ error) {
-	taken := map[string]bool{}
-	for _, f := range all {
-		f.fromMydumper = true
-		switch {
-		case f.name() == "metadata.partial":
-			return nil, fmt.Errorf("mydumper has not finished writing %s", dir)
-		case taken[f.name()]:
-			return nil, fmt.Errorf("%s has %s twice, compressed in different ways; remove one", dir, f.name())
-		case f.isSQL(), f.isMetadata():
-			files, taken[f.name()] = append(files, f), true
-		}
-	}
-	for _, f := range all {
-		if end := strings.LastIndex(f.name(), ".sql."); end >= 0 && !taken[f.name()] && !taken[f.name()[:end]+".sql"] {
-			return nil, fmt.Errorf("%s is half copied, or packed by another program than gzip or zstd; make it a .sql file, or remove it", f.path)
-		}
-	}
-	switch {
-	case !slices.ContainsFunc(files, file.isSQL):
-		return nil, fmt.Errorf("%s has no .sql files", dir)
-	case !taken["metadata"]:
-		return nil, fmt.Errorf("%s lacks mydumper's file metadata, so it may lack others too; if it is not mydumper's, name its files, in order", dir)
-	}
-	slices.SortStableFunc(files, func(a, b file) int { return cmp.Compare(a.mydumperRank(), b.mydumperRank()) })
-	return files, nil
 }
 
 // stem returns the "database.table" with which the names of all a table's files begin.

@@ -1,9 +1,6 @@
 package importer_test
 
 import (
-	"maps"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,9 +12,8 @@ const finished = "Finished dump at: 2027-01-04 09:30:01\n"
 
 func TestMydumpersDirectoryIsImportedOnlyIfItIsWhole(t *testing.T) {
 	f := newFixture(t)
-	const gone = "no such file"
 	const counts = "[source]\nFile = b.1\n[`old`.`mydumper_0`]\nreal_table_name=a.b\nrows = 3\n[`old`.`v`]\nrows = 0\nis_view = 1\n[`old`]\n"
-	whole := map[string]string{
+	whole := directory{
 		"metadata":                  counts + "# " + finished,
 		"old.mydumper_0-schema.sql": "CREATE TABLE `a.b` (n int);\n",
 		"old.mydumper_0.00000.sql":  "INSERT INTO `a.b` VALUES (1);\nINSERT INTO `a.b` VALUES (2);\n",
@@ -26,7 +22,7 @@ func TestMydumpersDirectoryIsImportedOnlyIfItIsWhole(t *testing.T) {
 		"old.v-schema.sql.md5":      "not SQL",
 		"old.v-schema-view.sql":     "DROP TABLE v;\nCREATE VIEW v AS SELECT SUM(n) n FROM `a.b`;\n",
 	}
-	for refusal, changes := range map[string]map[string]string{
+	for refusal, changes := range map[string]directory{
 		"":                      nil,
 		"the directory has 2":   {"old.mydumper_0.00000.sql": "INSERT INTO `a.b` VALUES (1);\n"},
 		"the directory has 1":   {"old.mydumper_0.00000.sql": gone},
@@ -40,18 +36,8 @@ func TestMydumpersDirectoryIsImportedOnlyIfItIsWhole(t *testing.T) {
 		"half copied":           {"old.u.sql.part": ""},
 		"unexpected EOF":        {"old-schema-post.sql.zst": ""},
 	} {
-		files, dir := maps.Clone(whole), t.TempDir()
-		maps.Copy(files, changes)
-		for name, text := range files {
-			if text != gone {
-				f.must(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
-			}
-		}
 		f.exec("drop database if exists shop")
-		im, err := importer.New(t.Context(), importer.Config{Connect: f.connect, Database: "shop", Paths: []string{dir}})
-		if err == nil {
-			err = im.Run(t.Context())
-		}
+		err := f.importDirectory(whole.with(changes), importer.Config{})
 		if refusal == "" {
 			f.must(err)
 			f.expect("select n from shop.v", "6")

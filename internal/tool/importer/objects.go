@@ -18,7 +18,7 @@ import (
 // listingLimit is how long an import waits for a listing. While it reads, it rides out any outage.
 const listingLimit = time.Minute
 
-// listObjects is listPath for a URL, which names an object or, with a final slash, mydumper's directory.
+// listObjects is listPath for a URL, which names an object or, with a final slash, a dump's directory.
 func listObjects(ctx context.Context, rawURL string, csv bool, lag time.Duration) ([]file, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil {
@@ -49,7 +49,7 @@ func listObjects(ctx context.Context, rawURL string, csv bool, lag time.Duration
 		if err != nil {
 			return nil, err
 		} else if len(entries) == 0 || name == "" || entries[0].Name != name {
-			return nil, fmt.Errorf("%s%s is not an object; only a directory of mydumper's may be named, with a final slash", dir, name)
+			return nil, fmt.Errorf("%s%s is not an object; only a dump's directory may be named, with a final slash", dir, name)
 		}
 		return []file{fileOf(entries[0])}, nil
 	}
@@ -61,7 +61,7 @@ func listObjects(ctx context.Context, rawURL string, csv bool, lag time.Duration
 	for _, e := range entries {
 		files = append(files, fileOf(e))
 	}
-	return orderMydumper(dir, files)
+	return orderDirectory(dir, files)
 }
 
 var errStillCopied = errors.New("files have been added, changed or replaced since the import began; run it again once they are all in place")
@@ -90,7 +90,7 @@ func listDirectory(ctx context.Context, store *objstore.Client) (entries []objst
 	err = store.Walk(ctx, "", func(page []objstore.Entry) (after string, _ error) {
 		for _, e := range page {
 			after = e.Name
-			if !strings.Contains(e.Name, "/") {
+			if e.Bytes > 0 || !strings.HasSuffix(e.Name, "/") && e.Name != "" { // consoles mark a directory with an empty object
 				entries = append(entries, e)
 			}
 		}

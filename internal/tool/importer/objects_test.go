@@ -51,12 +51,16 @@ func TestMydumpersDirectoryIsReadFromAStore(t *testing.T) {
 	put("export/old.t.00000.sql", "INSERT INTO t VALUES (1),(2);\n")
 	put("export/old.t-schema.sql", "CREATE TABLE t (id int primary key);\n")
 	put("export/metadata", finished)
-	put("export/below/other.sql", "not SQL")
+	put("export-2/other.sql", "not SQL")
 	f.must(f.newImport(importer.Config{}, "s3://dumps/export/"+settings).Run(t.Context()))
 	f.expect("select sum(id) from shop.t", "3")
 
 	put("export/metadata.partial", "")
-	for name, want := range map[string]string{"export/": "has not finished", "export": "is not an object", "nothing/": "has no .sql files"} {
+	put("outer/below/other.sql", "not SQL")
+	put("packed/old.t-schema.sql", "CREATE TABLE t (id int primary key);\n")
+	put("packed/old.t.0.parquet", "PAR1")
+	put("packed/metadata", finished)
+	for name, want := range map[string]string{"outer/": "below/other.sql is in a subdirectory", "packed/": "old.t.0.parquet", "export/": "has not finished", "export": "is not an object", "nothing/": "has no .sql files"} {
 		if _, err := importer.New(t.Context(), importer.Config{ListingLag: time.Millisecond, Paths: []string{"s3://dumps/" + name + settings}}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -12,6 +12,9 @@ type recordReader struct {
 	separator byte
 	padded    bool // a space follows each separator
 
+	escapes, quotes string // as in Config
+	terminator      string // of lines, if a program has exported the file; otherwise any line break is one
+
 	record []byte // the texts of the last record's fields
 	fields []field
 }
@@ -19,7 +22,11 @@ type recordReader struct {
 type field struct {
 	start, end int // in the record
 	quoted     bool
+	escaped    bool
 }
+
+// isBare reports whether the file has the field's text just as it is, so that it may stand for NULL.
+func (f field) isBare() bool { return !f.quoted && !f.escaped }
 
 func (r *recordReader) text(f field) []byte { return r.record[f.start:f.end] }
 
@@ -66,22 +73,27 @@ func isPadded(start []byte, separator byte) bool {
 	return count > 0 && count == bytes.Count(start, []byte{separator, ' '})
 }
 
-// read reads one record.
+// read reads one record. After an error, the fields are those up to the fault.
 func (r *recordReader) read() error {
 	r.record, r.fields = r.record[:0], r.fields[:0]
+	if r.terminator != "" {
+		return r.readExported()
+	}
 	for more := true; more; {
 		if r.padded && len(r.fields) > 0 {
 			r.skip(" ")
 		}
-		f := field{start: len(r.record), quoted: r.skip(`"`)}
+		f := field{start: len(r.record), quoted: r.quotes != None && r.skip(`"`)}
 		if f.quoted {
 			if err := r.readQuoted(); err != nil {
+				r.fields = append(r.fields, field{start: f.start, end: len(r.record), quoted: true})
 				return err
 			}
 		}
 		closed, at := len(r.record), r.Place
 		more = r.readBare()
 		if f.quoted && len(bytes.TrimLeft(r.record[closed:], " ")) > 0 {
+			r.fields = append(r.fields, field{start: f.start, end: closed, quoted: true})
 			return badInput(at, "a closing quote is followed by %.60q; write a quote within a field twice", r.record[closed:])
 		} else if f.quoted {
 			r.record = r.record[:closed]

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -40,6 +41,12 @@ type script struct {
 
 	bulkLoading bulkLoading
 
+	// These are for directories that keep rows as delimited text.
+	escapes   string
+	tables    map[string]string                              // the name of the table that the files of a stem have created
+	definedBy map[string][]string                            // the columns of each of those
+	unread    map[string]func(func(*lineReader) error) error // reads each file that awaits a statement, by its name
+
 	source            source
 	acceptsMySQLsJSON bool
 
@@ -63,7 +70,10 @@ type script struct {
 func newScript(target string) *script {
 	keys := keyChecks{saved: map[string]bool{}, due: map[string]Place{}}
 	counts := tally{rows: map[string]int64{}, files: map[string]bool{}}
-	return &script{target: target, keys: keys, tally: counts, mayExist: map[string]bool{}, filled: map[string]bool{}}
+	return &script{
+		target: target, keys: keys, tally: counts, mayExist: map[string]bool{}, filled: map[string]bool{},
+		tables: map[string]string{}, definedBy: map[string][]string{}, unread: map[string]func(func(*lineReader) error) error{},
+	}
 }
 
 // original returns the name by which the dump may refer to its own database.
@@ -127,6 +137,9 @@ func (sc *script) end(first Place) error {
 		return sc.errUnrestored()
 	case open != Place{}:
 		return badInput(open, "the transaction that begins here has no COMMIT, so the dump was probably cut short")
+	case len(sc.unread) > 0:
+		return badInput(first, "no .sql file of the directory says what to do with %.400s; add the files that are missing, or move out those that are no part of the dump",
+			strings.Join(slices.Sorted(maps.Keys(sc.unread)), ", "))
 	case !sc.hasContent && !sc.fromMydumper:
 		return badInput(first, "the dump is empty")
 	}
@@ -184,27 +197,31 @@ func (sc *script) takeTable(ts *tokens) string {
 // insert reads an INSERT up to its VALUES. It returns the table, and the same text without a database.
 func (sc *script) insert(at Place, text string) (table, head string, _ error) {
 	ts := sc.modes.lex(text)
-	for ts.take("insert", "replace", "ignore", "delayed", "low_priority") {
+	for ts.take("insert", "replace", "ignore", "delayed", "low_priority", "high_priority") {
 	}
-	into := ts.take("into")
+	ts.take("into")
 	name := ts
 	table = sc.takeTable(&ts)
-	if !into || table == "" || len(ts) > 0 && (!ts[0].Is("(") || !ts[len(ts)-1].Is(")")) || ts.has("select", ";") {
+	if table == "" || len(ts) > 0 && (!ts[0].Is("(") || !ts[len(ts)-1].Is(")")) || ts.has("select", ";") {
 		return "", "", errInsert(at)
 	}
 	name = name[:len(name)-len(ts)]
 	head = text[:name[0].Start] + QuoteName(table) + text[name[len(name)-1].End():] + " VALUES "
+	return table, head, sc.beginRows(at, table)
+}
 
+// beginRows precedes each run of a table's rows.
+func (sc *script) beginRows(at Place, table string) error {
 	folded := catalog.Fold(table)
 	if sc.filled[folded] && sc.filling != folded {
-		return "", "", badInput(at, "the rows of table %s must all be together, and these come after other statements", table)
+		return badInput(at, "the rows of table %s must all be together, and these come after other statements", table)
 	}
 	sc.filled[folded], sc.filling = true, folded
 	sc.keys.note(folded, at)
 	if sc.autocommitOff {
 		sc.uncommitted = cmp.Or(sc.uncommitted, at)
 	}
-	return table, head, nil
+	return nil
 }
 
 func errInsert(at Place) error {
@@ -301,12 +318,13 @@ func takeOption(ts *tokens) bool {
 func (sc *script) defineTable(s *statement, verb parse.Token, ts tokens) (kind, error) {
 	conditional := ts.take("if exists", "if not exists")
 	rest := ts
-	table := catalog.Fold(sc.takeTable(&rest))
+	name := sc.takeTable(&rest)
+	table := catalog.Fold(name)
 	switch {
 	case verb.Is("create") && ts.has("select", "table"), rest.take("start import", "finish import", "cancel import"):
 		return 0, errStatement(s)
 	case verb.Is("create"):
-		sc.mayExist[table] = true
+		sc.mayExist[table], s.table = true, name
 		return createsTable, nil
 	case table != "" && verb.Is("drop") && conditional && len(rest) == 0 && !sc.mayExist[table]:
 		return ignored, nil
