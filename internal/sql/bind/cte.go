@@ -19,6 +19,7 @@ type cte struct {
 	recursive bool   // it is under WITH RECURSIVE
 
 	bound   *plan.CTE
+	own     []*plan.CTE // those of a recursive one's own WITH, which are defined beside it so that all its branches share them
 	columns []*column
 	binding bool // its query is being bound, so a reference is a recursive one
 	step    int  // the nesting of the recursive branch that may refer to it now, or 0
@@ -47,16 +48,20 @@ func (b *binder) with(s *scope, ast *sqlparser.With) *scope {
 }
 
 func (s *scope) defineCTEs(input plan.Node) plan.Node {
-	with := &plan.With{Input: input}
+	if read := s.boundCTEs(); len(read) > 0 {
+		return &plan.With{Input: input, CTEs: read}
+	}
+	return input
+}
+
+// boundCTEs returns those of a scope's common table expressions that something reads.
+func (s *scope) boundCTEs() (read []*plan.CTE) {
 	for _, c := range s.ctes {
 		if c.bound != nil {
-			with.CTEs = append(with.CTEs, c.bound)
+			read = append(append(read, c.own...), c.bound)
 		}
 	}
-	if len(with.CTEs) == 0 {
-		return input
-	}
-	return with
+	return read
 }
 
 func (c *cte) named(name string) bool { return catalog.SameName(c.ast.As.String(), name) }
@@ -131,15 +136,16 @@ func (c *cte) seed(rel relation) {
 func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
 	queries, distinct := unionBranches(union)
 	first := slices.IndexFunc(queries, c.isReadBy)
-	if first == 0 {
+	if first <= 0 {
 		fail(errNeedsSeed.New("Recursive Common Table Expression '%s' should have one or more non-recursive query blocks followed by one or more recursive ones", c.ast.As))
 	}
-	if len(union.OrderBy) > 0 || union.With != nil || first < distinct && distinct < len(queries) {
-		refuse("ORDER BY, WITH, and UNION ALL after a recursive UNION are not supported in a recursive common table expression")
+	if len(union.OrderBy) > 0 || first < distinct && distinct < len(queries) {
+		refuse("ORDER BY, and UNION ALL after a recursive UNION, are not supported in a recursive common table expression")
 	}
+	inside := b.with(c.scope.inner(tables{}), union.With)
 	seeds := make([]relation, first)
 	for i := range seeds {
-		seeds[i] = b.query(c.scope, queries[i])
+		seeds[i] = b.query(inside, queries[i])
 	}
 	c.seed(b.combine(plan.UnionAll, seeds, min(distinct, first)))
 	c.bound.Distinct = distinct > first
@@ -158,14 +164,15 @@ func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
 		own.Firmness = b.build.FirmnessOf(seeded)
 	}
 	for _, query := range queries[first:] {
-		c.bound.Steps = append(c.bound.Steps, b.recursiveStep(c, query))
+		c.bound.Steps = append(c.bound.Steps, b.recursiveStep(inside, c, query))
 	}
+	c.own = inside.boundCTEs()
 	_, c.bound.Limit = b.limit(c.scope, nil, union.Limit)
 }
 
-func (b *binder) recursiveStep(c *cte, query sqlparser.SelectStatement) plan.Branch {
-	c.step = c.scope.block.nesting + 1
-	rel := b.query(c.scope, query)
+func (b *binder) recursiveStep(s *scope, c *cte, query sqlparser.SelectStatement) plan.Branch {
+	c.step = s.block.nesting + 1
+	rel := b.query(s, query)
 	switch {
 	case c.step != 0:
 		fail(errNeedsSeed.New("Recursive Common Table Expression '%s' should have its non-recursive query blocks first", c.ast.As))
@@ -199,6 +206,9 @@ func (c *cte) isScannedIn(root plan.Node) (found bool) {
 // isReadBy reports whether a query names c as a table.
 func (c *cte) isReadBy(query sqlparser.SelectStatement) (found bool) {
 	sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		if c.isHiddenIn(node) {
+			return false, nil
+		}
 		if aliased, ok := node.(*sqlparser.AliasedTableExpr); ok {
 			table, ok := aliased.Expr.(sqlparser.TableName)
 			found = found || ok && table.DbQualifier.IsEmpty() && c.named(table.Name.String())
@@ -206,4 +216,16 @@ func (c *cte) isReadBy(query sqlparser.SelectStatement) (found bool) {
 		return !found, nil
 	}, query)
 	return found
+}
+
+// isHiddenIn reports whether a node is a query whose own WITH gives c's name to another.
+func (c *cte) isHiddenIn(node sqlparser.SQLNode) bool {
+	var with *sqlparser.With
+	switch query := node.(type) {
+	case *sqlparser.Select:
+		with = query.With
+	case *sqlparser.SetOp:
+		with = query.With
+	}
+	return with != nil && slices.ContainsFunc(with.Ctes, func(def *sqlparser.CommonTableExpr) bool { return c.named(def.As.String()) })
 }

@@ -150,12 +150,10 @@ func (e *edit) addSelected(result plan.Result) {
 	if table, ok := result.Table.(*storage.Table); ok && table.Schema().Columns[result.Ordinal].Type.Equals(result.Value.T) {
 		original := table.Table.Columns[result.Ordinal]
 		c = catalog.Column{Type: original.Type, Zerofill: original.Zerofill, Width: original.Width, Comment: original.Comment, OnUpdate: original.OnUpdate}
-		c.NoDefault = original.NoDefault
+		c.Default, c.NoDefault = original.Default, original.NoDefault // as in MySQL, a default reads the new table's columns by name
 		setExtra(&c, original.Bounds())
 		if original.AutoIncrement {
 			c.Default = "0"
-		} else if original.Default != "" && len(columnsReadBy(original.Default)) == 0 {
-			c.Default = original.Default
 		}
 	} else if !result.Value.Null {
 		c.Default = zeroOf(must(c.Type.SQL()))

@@ -202,7 +202,7 @@ func (e *edit) declareExpressions(defaults []*parse.DefaultClause) {
 		e.setDefault(c, clause.Value)
 		c.NoDefault = clause.Value == nil && c.Nullable && c.Generated == ""
 	}
-	if len(e.declared) == 0 && len(defaults) == 0 {
+	if len(e.declared)+len(defaults)+len(e.selected) == 0 {
 		return
 	}
 	for i, c := range e.To.Columns { // any of them may have moved

@@ -95,10 +95,7 @@ func (e *edit) addImplicitIndex(clause *parse.ForeignKeyClause, ix catalog.Index
 	name := func() string {
 		return e.indexName(clause, cmp.Or(clause.Name, clause.Index), e.withID(ix.Parts[0].Column).Name, nil)
 	}
-	same := func(a, b catalog.Part) bool { return a.Column == b.Column && a.Prefix == 0 }
-	i := slices.IndexFunc(e.To.Indexes, func(old catalog.Index) bool {
-		return old.IsOrdinary() && len(old.Parts) >= len(ix.Parts) && slices.EqualFunc(old.Parts[:len(ix.Parts)], ix.Parts, same)
-	})
+	i := slices.IndexFunc(e.To.Indexes, func(old catalog.Index) bool { return beginsWith(old, ix.Parts) })
 	if i < 0 {
 		ix.Name = name()
 		e.addIndex(ix)

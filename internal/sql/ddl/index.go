@@ -215,8 +215,16 @@ func (e *edit) addIndex(ix catalog.Index) {
 func (e *edit) supersede(by catalog.Index) {
 	e.To.Indexes = slices.DeleteFunc(e.To.Indexes, func(old catalog.Index) bool {
 		implicit := old.Implicit || !old.Unique && strings.EqualFold(old.Name, by.Name) && e.find(parse.ForeignKeyObject, old.Name) >= 0
-		return implicit && by.IsOrdinary() && len(by.Parts) >= len(old.Parts) && old.SameKeys(&catalog.Index{Parts: by.Parts[:len(old.Parts)]})
+		return implicit && beginsWith(by, old.Parts)
 	})
+}
+
+// beginsWith reports whether an index can take the place of the one that a foreign key would be given. As in MySQL, a DESC part cannot.
+func beginsWith(ix catalog.Index, parts []catalog.Part) bool {
+	same := func(a, b catalog.Part) bool {
+		return a.Column == b.Column && a.Prefix == b.Prefix && a.Descending == b.Descending
+	}
+	return ix.IsOrdinary() && len(ix.Parts) >= len(parts) && slices.EqualFunc(ix.Parts[:len(parts)], parts, same)
 }
 
 func (e *edit) addPart(ix *catalog.Index, part parse.KeyPart) {

@@ -222,7 +222,22 @@ func requirement(user *mysql_db.User) string {
 // knownPrivileges is SHOW PRIVILEGES.
 func knownPrivileges() (rows []row) {
 	for p := sql.PrivilegeType_Select; p <= sql.PrivilegeType_DropRole; p++ {
-		rows = append(rows, row{p.String(), choose(slices.Contains(tablePrivileges, p), "Tables", choose(slices.Contains(routinePrivileges, p), "Procedures", "Server Admin")), ""})
+		name := p.String()[:1] + strings.ToLower(p.String()[1:])
+		rows = append(rows, row{name, cmp.Or(privilegeContexts[p], choose(slices.Contains(tablePrivileges, p), "Tables", "Server Admin")), ""})
 	}
-	return rows
+	return append(rows, row{"Usage", "Server Admin", ""})
+}
+
+// privilegeContexts has MySQL's words for what a privilege applies to, unless that is just tables or the server. Adminer looks them up.
+var privilegeContexts = map[sql.PrivilegeType]string{
+	sql.PrivilegeType_Create:          "Databases,Tables,Indexes",
+	sql.PrivilegeType_Drop:            "Databases,Tables",
+	sql.PrivilegeType_References:      "Databases,Tables",
+	sql.PrivilegeType_GrantOption:     "Databases,Tables,Functions,Procedures",
+	sql.PrivilegeType_CreateTempTable: "Databases",
+	sql.PrivilegeType_LockTables:      "Databases",
+	sql.PrivilegeType_CreateRoutine:   "Databases",
+	sql.PrivilegeType_AlterRoutine:    "Functions,Procedures",
+	sql.PrivilegeType_Execute:         "Functions,Procedures",
+	sql.PrivilegeType_File:            "File access on server",
 }

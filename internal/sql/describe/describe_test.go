@@ -177,3 +177,25 @@ func TestLeasesAreRenewedSideBySide(t *testing.T) {
 		t.Error("one database renewed its lease before another had begun to")
 	}
 }
+
+// Adminer reads every one of these contexts, and fails if it is missing.
+func TestShowPrivilegesHasMySQLsContexts(t *testing.T) {
+	s := sqltest.NewEngine(t).NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{})
+	defer s.Close()
+	result, err := s.Query("show privileges")
+	if err != nil {
+		t.Fatal(err)
+	}
+	contexts := map[string]string{}
+	for _, row := range result.Wire.Rows {
+		contexts[row[0].ToString()] = row[1].ToString()
+	}
+	for privilege, want := range map[string]string{
+		"File": "File access on server", "Create routine": "Databases", "Execute": "Functions,Procedures",
+		"Grant option": "Databases,Tables,Functions,Procedures", "Select": "Tables", "Usage": "Server Admin",
+	} {
+		if contexts[privilege] != want {
+			t.Errorf("%s has the context %q, want %q", privilege, contexts[privilege], want)
+		}
+	}
+}

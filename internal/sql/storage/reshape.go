@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -15,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/sqlmode"
 )
 
 // reshaper turns the rows of a table into those of its rewritten self. A value that does
@@ -207,11 +209,7 @@ func (s *reshaper) hasRepeatableKeys() bool {
 func (l *layout) initialize(env *expr.Env, r sql.Row, ordinal, rowNumber int) (rounded bool, _ error) {
 	byDefault := l.bound.Load().defaults[ordinal]
 	if byDefault == nil {
-		if c := l.schema[ordinal]; !c.Nullable && types.IsEnum(c.Type) {
-			r[ordinal] = uint16(1)
-		} else if !c.Nullable {
-			r[ordinal] = expr.ImplicitDefault(env.Ctx, c.Type)
-		}
+		r[ordinal] = implicitValue(env.Ctx, l.schema[ordinal])
 		return false, nil
 	}
 	defer leave(env, enter(env, r))
@@ -224,6 +222,21 @@ func (l *layout) initialize(env *expr.Env, r sql.Row, ordinal, rowNumber int) (r
 	v, misfit, err := l.convert(env, ordinal, exact, from, rowNumber)
 	r[ordinal] = v
 	return expr.WasRounded(exact, from, v), cmp.Or(err, misfit)
+}
+
+// implicitValue returns what the existing rows get in a new column that has no default. It is NULL if the column's type has no
+// value to stand for "unknown", or if the sql_mode forbids that value. A NOT NULL column can then be added only to an empty table: see admit.
+func implicitValue(ctx *sql.Context, c *sql.Column) any {
+	mode := sql.LoadSqlMode(ctx)
+	switch {
+	case c.Nullable, types.IsGeometry(c.Type):
+		return nil
+	case types.IsTime(c.Type) && !types.IsTimestampType(c.Type) && mode.Strict() && mode.ModeEnabled(sqlmode.NoZeroDate):
+		return nil // MySQL exempts a TIMESTAMP, and frameworks' migrations count on that
+	case types.IsEnum(c.Type):
+		return uint16(1)
+	}
+	return expr.ImplicitDefault(ctx, c.Type)
 }
 
 // number treats a value as INSERT would: NULL and 0 ask for the next one.
@@ -241,13 +254,16 @@ func isZero(ctx *sql.Context, v any, t sql.Type) bool {
 	return err == nil && order == 0
 }
 
-var errNullInUse = sqlerr.Code{Number: 1138, State: "22004"}
+var (
+	errNullInUse = sqlerr.Code{Number: 1138, State: "22004"}
+	errZeroDate  = sqlerr.Code{Number: 1292, State: "22007"}
+)
 
 // admit fails if a row, with its generated columns, breaks a rule of the new description.
 func (b *build) admit(ctx *sql.Context, r sql.Row) error {
 	for i, c := range b.to.schema {
 		if r[i] == nil && !c.Nullable {
-			return errNullInUse.New("Invalid use of NULL value in column '%s'", c.Name)
+			return b.errNull(i)
 		}
 	}
 	if err := b.to.requireKeysAsSeen(ctx, r); err != nil || !b.evaluatesChecks() {
@@ -259,6 +275,16 @@ func (b *build) admit(ctx *sql.Context, r sql.Row) error {
 	}
 	err := b.to.evalChecksIn(env, r, nil)
 	return cmp.Or(err, expr.StrictError(env))
+}
+
+// errNull is the error for a row that has no value for a NOT NULL column.
+func (b *build) errNull(ordinal int) error {
+	c := b.to.def.Columns[ordinal]
+	isNew, isComputed := b.from.def.ColumnWithID(c.ID) < 0, c.Default != "" || c.Generated != ""
+	if isNew && !isComputed && types.IsTime(b.to.schema[ordinal].Type) {
+		return errZeroDate.New("Incorrect %s value: '0000-00-00' for column '%s' at row 1; give the column a default, or allow NULL", strings.ToLower(c.Type.Name), c.Name)
+	}
+	return errNullInUse.New("Invalid use of NULL value in column '%s'", c.Name)
 }
 
 func (b *build) evaluatesChecks() bool { return b.checksRows && len(b.to.def.Checks) > 0 }
