@@ -23,7 +23,7 @@ import (
 func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s, remote := r.local, &r.remote
 	if what := req.Statement.NewSyntax; what != "" { // at which an older owner would hang up
-		if err := s.engine.system.Last().ClusterVersion().Require(version.Release040, what+", through a node that is not the owner,"); err != nil {
+		if err := s.engine.system.Last().ClusterVersion().Require(version.Latest, what+", through a node that is not the owner,"); err != nil {
 			return nil, err
 		}
 	}
