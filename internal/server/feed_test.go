@@ -267,6 +267,18 @@ func TestAReadLockPinsASnapshotWithItsPositionAndStopsNoWriter(t *testing.T) {
 	f.expect(f.fromGTIDs(gtids), "4 insert 5 insert 6 insert 7 delete")
 }
 
+// These are the statements of Debezium's default snapshot.
+func TestAnIsolationLevelMayBeChosenUnderAReadLock(t *testing.T) {
+	f := startFed(t)
+	const level = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+	f.follower.run("SET autocommit = 0; FLUSH TABLES WITH READ LOCK")
+	f.root.run("INSERT INTO t VALUES (1, 'later')")
+	f.follower.run(level + "; START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	f.follower.refused(level, "1568")
+	f.follower.run("UNLOCK TABLES")
+	f.follower.expect("SELECT COUNT(*) FROM shop.t", "0")
+}
+
 func TestTheListOfCommitsFindsTheMomentBeforeADelete(t *testing.T) {
 	f := startFed(t)
 	f.root.run("INSERT INTO t VALUES (1, 'a'), (2, 'b'); BEGIN; UPDATE t SET v = 'c' WHERE id = 1; INSERT INTO t VALUES (3, 'd'); COMMIT; DELETE FROM t; TRUNCATE t")

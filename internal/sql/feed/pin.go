@@ -45,7 +45,9 @@ func (p *Pin) On(st *parse.Statement, autocommit bool) (*parse.Statement, error)
 			*p, instead = pinned, "START TRANSACTION WITH CONSISTENT SNAPSHOT"
 		}
 	default:
-		if st.Is(parse.Writes | parse.MayCommit) {
+		if _, sets := st.AST.(*sqlparser.Set); sets && st.Kind == parse.Control && *p == pinned {
+			break // SET TRANSACTION is for the one that the client is about to begin, which will adopt the pin
+		} else if st.Is(parse.Writes | parse.MayCommit) {
 			return nil, errReadLock
 		}
 		return st, nil
