@@ -42,10 +42,13 @@ const (
 	UsesNamedLocks
 	// TakesNamedLock calls GET_LOCK.
 	TakesNamedLock
+	// UsesSession reads or sets what the session keeps from one statement to the next: a variable, a named lock,
+	// LAST_INSERT_ID() or the like. Stored code that it runs is not looked into.
+	UsesSession
 
 	walked // the clauses have been looked at
 
-	ofClauses = UsesRows | Locks | LocksForUpdate | UsesNamedLocks | TakesNamedLock
+	ofClauses = UsesRows | Locks | LocksForUpdate | UsesNamedLocks | TakesNamedLock | UsesSession
 )
 
 // Is reports whether the statement has any of the traits. Its clauses are walked only if the answer depends on them, and then once.
@@ -160,6 +163,7 @@ func (t Traits) when(condition bool) Traits {
 
 var (
 	namedLockFunctions = []string{"get_lock", "release_lock", "release_all_locks", "is_free_lock", "is_used_lock"}
+	sessionFunctions   = slices.Concat(namedLockFunctions, []string{"last_insert_id", "found_rows", "row_count", "last_commit_time"})
 	// madeUpDatabases have no stored tables. Drivers probe them as they connect.
 	madeUpDatabases = []string{"information_schema", "performance_schema", "mysql"}
 )
@@ -175,6 +179,11 @@ func clauseTraits(ast sqlparser.Statement) (t Traits) {
 			t |= Locks.when(node.Type != "") | LocksForUpdate.when(ForUpdate(node))
 		case sqlparser.FuncExpr:
 			t |= UsesNamedLocks.when(slices.Contains(namedLockFunctions, node.Name.Lowered())) | TakesNamedLock.when(node.Name.Lowered() == "get_lock")
+			t |= UsesSession.when(slices.Contains(sessionFunctions, node.Name.Lowered()))
+		case sqlparser.ColName: // the parser takes a variable for a column
+			t |= UsesSession.when(strings.HasPrefix(node.Name.String(), "@") || strings.HasPrefix(node.Qualifier.Name.String(), "@"))
+		case Assign, sqlparser.Into:
+			t |= UsesSession
 		}
 	})
 	return t

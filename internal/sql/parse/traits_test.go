@@ -10,7 +10,7 @@ import (
 
 // If the owner is lost under a statement that may commit, its client must not be told that nothing was committed.
 func TestEachKindOfStatementHasItsTraits(t *testing.T) {
-	names := strings.Fields("Writes Calls StandsAlone MayCommit CommitsItself Vouches ChangesSystem Administers Destroys UsesRows Locks LocksForUpdate UsesNamedLocks TakesNamedLock")
+	names := strings.Fields("Writes Calls StandsAlone MayCommit CommitsItself Vouches ChangesSystem Administers Destroys UsesRows Locks LocksForUpdate UsesNamedLocks TakesNamedLock UsesSession")
 	table, err := os.ReadFile("testdata/traits.txt")
 	if err != nil {
 		t.Fatal(err)

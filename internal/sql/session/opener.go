@@ -28,7 +28,7 @@ type failedOpener struct {
 
 // OpenerFailed reports whether it matters, for that reason or for that of setup.go, if the client has heard its last error.
 func (s *Session) OpenerFailed() bool {
-	return s.opener.opening != parse.OpensNothing || s.setup.fresh
+	return s.opener.opening != parse.OpensNothing || s.setup.fresh || s.setup.endangers != noDependents
 }
 
 // NoteFailure follows each command that has failed. It takes the statement that failed, if that was parsed, and all the text that has not been.

@@ -8,8 +8,10 @@ import (
 
 func TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed(t *testing.T) {
 	r, observer := newOpenerRig(t)
+	observer.must("create procedure stops(out x int) set x = interrupted()")
 	for _, setup := range []string{"set @x = interrupted()", "do get_lock('a', interrupted())", "select interrupted() into @x",
-		"do @x := interrupted()", "create temporary table t as select interrupted() id", "do interrupted(); use d", "select last_insert_id(interrupted())"} {
+		"do @x := interrupted()", "create temporary table t as select interrupted() id", "do interrupted(); use d", "select last_insert_id(interrupted())",
+		"set autocommit = 1, @x = interrupted()", "select interrupted()", "call stops(@x)", "insert into t values (interrupted())"} {
 		r.dialRawWith(multiResults).expectAhead("1317 50001", setup, strayInsert)
 		observer.expect("empty", "select * from t")
 
@@ -21,6 +23,32 @@ func TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed(t *testing.T) {
 	r.dialRaw().expectAhead("1298 1049 ok", "set time_zone = 'nonsense'", "use absent", strayInsert) // as in MySQL
 	observer.must("begin", "select * from t for update")
 	r.dialRaw().expectAhead("3572 [1]", "select id into @x from t for update nowait", "select 1")
+}
+
+func TestOnlyPlainStatementsRunBehindAPlainOneThatAFaultHasFailed(t *testing.T) {
+	r, observer := newOpenerRig(t)
+	observer.must("create table parent (id int primary key auto_increment)",
+		"create trigger fails before insert on parent for each row set @x = interrupted()")
+	const parent, count = "insert into parent values ()", "select count(*) from t"
+	for _, child := range []string{"insert into t values (last_insert_id())", "insert into t values (@x)", "set @y = @x", "call ends()"} {
+		r.dialRaw().expectAhead("1317 [0] 50001", parent, count, child)
+
+		heard := r.dialRaw()
+		heard.expectAhead("1317 [0]", parent, count)
+		heard.expectAhead("ok ok", "set @y = @x", "set @y = @x")
+	}
+	observer.expect("empty", "select * from t")
+}
+
+func TestASetupThatFailsInATransactionIsGuardedBeyondItsEnd(t *testing.T) {
+	r, observer := newOpenerRig(t)
+	c := r.dialRaw()
+	c.expectAhead("ok ok", "set varve_store_timeout = 1", "begin")
+	c.expectAhead("ok", strayInsert)
+	observer.must("create database other", "create table other.t (id int)")
+	observer.must("create function other.lost() returns int no sql begin signal sqlstate '40001' set mysql_errno = 50001; return 1; end")
+	c.expectAhead("50001 ok 50001", "set @x = other.lost()", "rollback", "insert into t values (@x)")
+	observer.expect("empty", "select * from t")
 }
 
 func TestNothingIsWrittenBehindAUseThatAFaultHasFailed(t *testing.T) {
@@ -47,4 +75,5 @@ func TestNothingIsWrittenBehindAUseThatAFaultHasFailed(t *testing.T) {
 
 func TestForwardedSetupsThatHaveFailed(t *testing.T) {
 	TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed(t)
+	TestOnlyPlainStatementsRunBehindAPlainOneThatAFaultHasFailed(t)
 }
