@@ -9,6 +9,20 @@ import (
 	"github.com/varvedb/varve/internal/server"
 )
 
+func TestANodeCountsItsWitnesses(t *testing.T) {
+	r := newRig(t, nil)
+	counts := func(want string) func() bool {
+		return func() bool {
+			_, metrics := r.fetch("b", "/metrics")
+			return strings.Contains(metrics, "\nvarve_witnesses "+want+"\n")
+		}
+	}
+	eventually(t, "it has both peers", counts("2"))
+	r.nodes["a"].inbound.Cut()
+	r.nodes["c"].inbound.Cut()
+	eventually(t, "it has none", counts("0"))
+}
+
 // A node may have been frozen while a statement waited. So neither that statement's commit, nor the next
 // statement of its packet, nor one in an open transaction, can do with the answer that came before.
 func TestWorkThatIsUnderWayNeedsAWitnessToGoOn(t *testing.T) {

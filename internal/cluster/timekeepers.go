@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"net"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
@@ -17,28 +19,32 @@ import (
 // A node's timekeepers are the peers on its clock.Panel. This is the one thing that a peer does for safety, and the store does it if no peer can.
 
 const (
-	// clockService answers each frame with a reading of the monotonic clock.
+	// clockService answers each frame with a reading of the monotonic clock, as a varint, and then the machine's boot ID.
+	// Release 0.4.0 sends no ID, and ignores one.
 	clockService = "clock/1"
 	// timekeepers is how many a node has in its own zone, and in others, so that one can fail.
 	timekeepers = 2
 )
 
-var errSameMachine = errors.New("the peer has this machine's clock, and would be frozen with it")
+var errSameMachine = errors.New("the peer may have this machine's clock, and so be frozen with it")
 
 func (c *Cluster) tellTime(_ context.Context, conn *rpc.Conn) {
 	for {
-		if _, err := conn.Receive(); err != nil || conn.Send(binary.AppendVarint(conn.Frame(), int64(c.env.Clock.Now()))) != nil {
+		if _, err := conn.Receive(); err != nil {
+			return
+		}
+		if conn.Send(append(binary.AppendVarint(conn.Frame(), int64(c.env.Clock.Now())), clock.BootID()...)) != nil {
 			return
 		}
 	}
 }
 
 type timekeeper struct {
-	c           *Cluster
-	id          rpc.ID
-	witness     clock.Witness
-	sameMachine atomic.Bool
-	conn        *rpc.Conn // belongs to read
+	c       *Cluster
+	id      rpc.ID
+	witness clock.Witness
+	machine *clock.Machine
+	conn    *rpc.Conn // belongs to read
 
 	serving context.Context
 	dismiss context.CancelFunc
@@ -61,10 +67,12 @@ func (k *timekeeper) read(context.Context) (_ clock.Instant, err error) {
 		k.conn = nil
 		return 0, err
 	}
-	// Containers on one machine have addresses of their own, but one clock. A cluster on loopback has no other machine.
-	told, _ := binary.Varint(frame)
-	if int64(asked) <= told && told <= int64(k.c.env.Clock.Now()) && !onLoopback(k.id) {
-		k.sameMachine.Store(true)
+	told, length := binary.Varint(frame)
+	if length <= 0 {
+		return 0, errors.New("the peer's reply holds no time")
+	}
+	// A cluster on loopback has no other machine.
+	if !k.machine.IsAnother(frame[length:], asked, clock.Instant(told), k.c.env.Clock.Now()) && !onLoopback(k.id) {
 		return 0, errSameMachine
 	}
 	return clock.Instant(told), nil
@@ -79,36 +87,57 @@ func onLoopback(id rpc.ID) bool {
 func (c *Cluster) timekeeperLoop() {
 	var near, far []*timekeeper
 	panel := clock.PanelOf(c.env.Clock)
-	sameMachine := map[rpc.ID]bool{}
+	machines := map[rpc.ID]*clock.Machine{}
+	var lacking lackOfWitnesses
 	for more := true; more; more = clock.Sleep(c.running, c.cfg.FailureTimeout/8) == nil {
 		nearIDs, farIDs := c.timekeeperCandidates()
-		near, far = c.refill(near, nearIDs, sameMachine), c.refill(far, farIDs, sameMachine)
+		near, far = c.refill(near, nearIDs, machines), c.refill(far, farIDs, machines)
 		if len(far) > 0 {
 			panel.SetPeers(witnessesOf(far), witnessesOf(near)...)
 		} else {
 			panel.SetPeers(witnessesOf(near))
 		}
+		lacking.note(c.log, panel.Arrival() != nil && panel.Peers() == 0)
+	}
+}
+
+// lackOfWitnesses warns once for each spell without a peer to ask.
+type lackOfWitnesses struct {
+	since  time.Time
+	warned bool
+}
+
+func (l *lackOfWitnesses) note(log *slog.Logger, lacks bool) {
+	const grace = 10 * time.Second // for the other nodes to start
+	switch {
+	case !lacks && l.warned:
+		log.Info("a peer is this node's witness again")
+		fallthrough
+	case !lacks:
+		*l = lackOfWitnesses{}
+	case l.since.IsZero():
+		l.since = time.Now()
+	case !l.warned && time.Since(l.since) > grace:
+		l.warned = true
+		log.Warn("no peer on another machine can be this node's witness, so each request waits for a trip to the store")
 	}
 }
 
 // refill replaces the timekeepers that fail. The others keep their order, since the first has been heard for longest.
-func (c *Cluster) refill(chosen []*timekeeper, candidates []rpc.ID, sameMachine map[rpc.ID]bool) []*timekeeper {
-	candidates = slices.DeleteFunc(candidates, func(id rpc.ID) bool { return sameMachine[id] })
+func (c *Cluster) refill(chosen []*timekeeper, candidates []rpc.ID, machines map[rpc.ID]*clock.Machine) []*timekeeper {
+	candidates = slices.DeleteFunc(candidates, func(id rpc.ID) bool { return machines[id].IsThis() && !onLoopback(id) })
 	chosen = slices.DeleteFunc(chosen, func(k *timekeeper) bool {
 		at := slices.Index(candidates, k.id)
 		if at >= 0 {
 			candidates = slices.Delete(candidates, at, at+1)
-		}
-		if k.sameMachine.Load() {
-			sameMachine[k.id] = true
-		} else if at >= 0 {
 			return false
 		}
 		k.dismiss()
 		return true
 	})
 	for _, id := range candidates[:min(len(candidates), timekeepers-len(chosen))] {
-		k := &timekeeper{c: c, id: id}
+		machines[id] = cmp.Or(machines[id], new(clock.Machine))
+		k := &timekeeper{c: c, id: id, machine: machines[id]}
 		k.serving, k.dismiss = context.WithCancel(c.running)
 		k.witness.Read = k.read
 		chosen = append(chosen, k)

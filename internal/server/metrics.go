@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/server/metrics"
@@ -59,6 +60,7 @@ func (p *Process) collect(out chan<- prometheus.Metric, mayName bool) {
 	s.Flag("etcd_lost", "Whether the node is in a cluster, but out of touch with etcd.", p.cluster != nil && !p.cluster.Directory.Current())
 	s.Gauge("suspended_accounts", "Accounts of which some or all statements are refused, because they keep coinciding with the deaths of nodes.", float64(p.suspendedAccounts()))
 	s.Gauge("nodes_down", "Nodes that have died, and have neither returned nor been removed, as this node sees it.", float64(p.nodesDown()))
+	s.Gauge("witnesses", "Peers that this node asks for the time. With none, and without --trust-clock, each request waits for the store.", float64(clock.PanelOf(p.store.Clock()).Peers()))
 	s.Gauge("open_databases", "Databases open on this node, the system database included.", float64(p.node.Len()))
 	s.Gauge("memory_limit_bytes", "The node's --memory.", float64(p.cfg.MemoryBytes))
 	s.Gauge("connections_limit", "The node's --max-connections.", float64(p.cfg.MaxConnections))

@@ -76,6 +76,14 @@ func (p *Panel) SetPeers(peers []*Witness, spares ...*Witness) {
 	}
 }
 
+// Peers returns how many peers may be asked before the store.
+func (p *Panel) Peers() int {
+	if p == nil || p.peers.Load() == nil {
+		return 0
+	}
+	return len(*p.peers.Load())
+}
+
 // Arrival returns the question that will be asked next, or nil if the clock is trusted.
 func (p *Panel) Arrival() *Question {
 	if p == nil {
@@ -137,7 +145,7 @@ func (p *Panel) Check(ctx context.Context) error {
 }
 
 // Alone reports whether there is no peer, nor was at the last answer, so that each question costs a trip to the store. Silence does not make it so.
-func (p *Panel) Alone() bool { return p != nil && p.alone.Load() && len(*p.peers.Load()) == 0 }
+func (p *Panel) Alone() bool { return p != nil && p.alone.Load() && p.Peers() == 0 }
 
 // Horizon returns the earliest instant that was less than age old, by the witness's clock, at the last answer.
 func (p *Panel) Horizon(age time.Duration) Instant {

@@ -25,9 +25,9 @@ type Reader string
 
 // NewReader names this process, which must listen on address already, and until it has closed its Cache.
 func NewReader(address string) Reader {
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	network, networkErr := os.Readlink("/proc/self/ns/net")
-	if err != nil || networkErr != nil {
+	boot := clock.BootID()
+	network, err := os.Readlink("/proc/self/ns/net")
+	if err != nil || len(boot) == 0 {
 		network = rand.Text() // an endpoint that no other will have
 	}
 	host, _ := os.Hostname() // machines that were cloned while running share the rest
