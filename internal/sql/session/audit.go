@@ -21,10 +21,10 @@ func CallerOf(ctx context.Context) Caller {
 	return caller
 }
 
-// audit logs a statement that has changed who may do what, or has destroyed something. One that
+// audit logs a statement that has changed who may do what or a global setting, has killed a session, or has destroyed something. One that
 // failed has changed nothing, and any client can send those as fast as it likes, so it is left out.
 func (c *core) audit(st *parse.Statement, err error) {
-	if !st.Is(parse.ChangesSystem|parse.Destroys) || err != nil && !sqlerr.UnknownOutcome.Is(err) {
+	if !st.Is(parse.ChangesSystem|parse.Administers|parse.Destroys) || err != nil && !sqlerr.UnknownOutcome.Is(err) {
 		return
 	}
 	caller := c.caller()
