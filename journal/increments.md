@@ -27,7 +27,7 @@ These are still replayed:
 - a counter that is indexed, checked, or in the `WHERE`, and any table with a generated column;
 - a row in which others also set something else, such as `updated_at`;
 - upserts, updates of several tables, rows over 1 KiB, and keys after a transaction's twelfth;
-- a transaction that reads its own sum after it has been overtaken. It is now replayed at that read. Before, it was shown the old sum, and got 1213 at its commit.
+- a transaction that reads its own sum after it has been overtaken. It now [takes the lock](bugs/a-counter-showed-one-number-twice.md), and is replayed at that read. Before, it was shown the old sum, and got 1213 at its commit.
 
 The feed's note of an increment is corrected with it, so its images are those at the commit's place in the log.
 

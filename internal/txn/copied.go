@@ -26,6 +26,9 @@ func (t *Txn) GetToCopy(ctx context.Context, key []byte, access Access, parts Pa
 		return t.Get(ctx, key, access)
 	}
 	t.noteLaggingKey(key, access.Unused)
+	if err := t.meetClaims(ctx, func(claimed kv.Span) bool { return claimed.Contains(key) }, access); err != nil {
+		return nil, err
+	}
 	access.Unused |= parts
 	value, err := t.Get(ctx, key, access)
 	copied := shownRead{span: t.spanOf(key), unused: AllParts &^ parts}

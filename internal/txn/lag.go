@@ -71,6 +71,7 @@ func (t *Txn) WatchReads() { t.keepsReads, t.lag.watched = true, true }
 // ForgetOwnReads comes before each statement, and each of a procedure's.
 func (t *Txn) ForgetOwnReads() {
 	t.lag.watched, t.lag.own = false, shownReads{reads: t.lag.own.reads[:0]}
+	t.claims.forgetReads()
 }
 
 // Guards is a one-word Bloom filter of the names of some locks, which are kept outside this package.

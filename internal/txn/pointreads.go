@@ -129,6 +129,7 @@ type workspace struct {
 	points [maxPointReads]pointRead
 	schema [maxSchemaReads]*schemaEntry
 	shown  [8]shownRead
+	claims [12]claim
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -136,6 +137,7 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func (t *Txn) takeWorkspace() {
 	t.workspace = workspaces.Get().(*workspace)
 	t.reads.points, t.reads.schema.entries, t.shown.reads = t.workspace.points[:0], t.workspace.schema[:0], t.workspace.shown[:0]
+	t.claims.list = t.workspace.claims[:0]
 }
 
 // returnWorkspace follows forget. A trim may still be about to validate the read set.
@@ -147,6 +149,7 @@ func (t *Txn) returnWorkspace() {
 	t.reads.points, t.reads.schema.entries = nil, nil
 	t.reads.mu.Unlock()
 	clear(t.workspace.shown[:])
+	clear(t.workspace.claims[:])
 	workspaces.Put(t.workspace)
-	t.workspace, t.shown.reads = nil, nil
+	t.workspace, t.shown.reads, t.claims.list = nil, nil, nil
 }

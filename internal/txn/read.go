@@ -32,6 +32,9 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 		t.noteSkipped(key)
 		return nil, nil
 	}
+	if err := t.meetClaims(ctx, func(claimed kv.Span) bool { return claimed.Contains(key) }, access); err != nil {
+		return nil, err
+	}
 	value, err := t.get(ctx, writes, key, access)
 	if access.Wait == SkipLocked && errors.Is(err, ErrLocked) {
 		absent, err := t.recordIfAbsent(ctx, key)
@@ -41,6 +44,9 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 		return nil, err
 	} else if err != nil {
 		return nil, err
+	}
+	if access.Mode == Update {
+		t.claimRead(t.spanOf(key), access, value.Exists())
 	}
 	t.noteShownKey(writes, key, access)
 	if t.asked.set {

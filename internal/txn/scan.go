@@ -195,6 +195,9 @@ func (s *scan) claim(step kv.Span, found bool) (current, shown bool, err error) 
 			return false, false, err
 		}
 	}
+	if s.access.Mode == Update {
+		s.t.claimRead(step, s.access, true)
+	}
 	current, err = s.record(step, step)
 	return current, found, err
 }
@@ -239,6 +242,9 @@ func (s *scan) openSource() error {
 		return ErrEnded
 	}
 	if err := t.start(s.ctx); err != nil {
+		return err
+	}
+	if err := t.meetClaims(s.ctx, s.rest.Overlaps, s.access); err != nil {
 		return err
 	}
 	if err := t.settleToScan(s.ctx, s.rest, s.access); err != nil {

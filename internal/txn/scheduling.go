@@ -139,6 +139,7 @@ func (t *Txn) lockToWrite(ctx context.Context, span kv.Span) error {
 	if err := t.scheduler.Lock(ctx, span, Access{Mode: Update}); err != nil {
 		return err
 	}
+	t.claim(span)
 	if !t.scheduler.Optimistic() && !t.valid() {
 		return ErrConflict
 	}

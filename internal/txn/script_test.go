@@ -22,7 +22,7 @@ import (
 //
 //	begin read-only | begin pipelined | get K | scan A-B | open A-B | next | lock A-B | put K V | delete K |
 //	clear A-B | refresh | savepoint | undo | stall | resume | restart | commit | rollback |
-//	amend K V | end (of a statement) | confirm
+//	amend K V | query (begins a statement that only reads) | end (of a statement) | confirm
 //
 // Reads take the flags share, update, explicit, nowait, skip-locked, reverse and
 // limit=N. A step that is not done within a second is shown as waiting, and shown
@@ -139,6 +139,9 @@ func (a *actor) step(verb string, args []string) string {
 		err = a.Delete(ctx, []byte(args[0]))
 	case "clear":
 		err = a.Clear(ctx, parseSpan(args[0]))
+	case "query":
+		a.ForgetOwnReads()
+		a.Advise(Statement{OnlyReads: true})
 	case "refresh":
 		a.Refresh()
 	case "savepoint":

@@ -24,7 +24,8 @@
 //
 // None of that mentions who holds which lock. Locks and every other heuristic are in package
 // contention, which only puts transactions in an order in which validation will pass. It sees a
-// transaction through the read-only view in scheduling.go.
+// transaction through the read-only view in scheduling.go. One promise does rest on locks: a client is shown
+// a row that it has written only while it holds that row (claims.go).
 package txn
 
 import (
@@ -223,6 +224,7 @@ type Txn struct {
 	lag       lag
 	asked     askedSnapshot
 	writes    writeSet
+	claims    claims
 	uploads   []*upload
 	private   *Changes // nil unless it is on a Private, and so has no Manager
 
@@ -361,6 +363,8 @@ func (t *Txn) forget() {
 		}
 	}
 	t.reads.reset()
+	clear(t.claims.list)
+	t.claims = claims{list: t.claims.list[:0]}
 	t.kept, t.readSchema, t.asked.reads = shownReads{}, nil, shownReads{}
 	t.assumed, t.writes, t.shown = nil, writeSet{}, t.opts.shownReads()
 }

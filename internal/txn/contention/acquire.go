@@ -19,6 +19,8 @@ const (
 	maxLocks = 1 << 16
 	// maxDeferredLocks bounds the work that optimism may have to do again.
 	maxDeferredLocks = 64
+	// MaxLooseLocks is how many of an attempt's first locks may be put off past their statement, or taken during a stall.
+	MaxLooseLocks = maxRevocableLocks + maxDeferredLocks
 )
 
 // atLockLimit reports whether the transaction is to take no more implicit locks: see maxLocks.
@@ -41,7 +43,7 @@ func (s *Scheduler) LockToCommit(ctx context.Context) error {
 	if err := s.takeTurnToCommit(ctx); err != nil { // first, since a leader may want the same locks
 		return err
 	}
-	if err := s.lockDeferred(ctx); err != nil {
+	if err := s.lockDeferred(ctx, s.acquire); err != nil {
 		return err
 	}
 	for _, r := range s.locks.Lost() {
@@ -92,7 +94,7 @@ func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error
 	if deferrable && r.Mode == lock.Exclusive && s.bulkInserting() { // a shared lock is not for a new row
 		return s.lockInBatch(ctx, r)
 	}
-	if err := s.lockDeferred(ctx); err != nil {
+	if err := s.lockDeferred(ctx, s.acquire); err != nil {
 		return err
 	}
 	if deferrable && s.atLockLimit() && !s.locks.Obstructed(span, r.Mode) {
@@ -113,6 +115,19 @@ func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error
 		return s.acquireOrShed(ctx, r)
 	}
 	return s.acquireOrDefer(ctx, r)
+}
+
+// Secure makes Explicit a write's lock, which may have been put off or lost. Locks that were put off are taken first, so that
+// all are taken in the client's order. But nobody else is likely to want a key that has not existed, so that one may go ahead.
+func (s *Scheduler) Secure(ctx context.Context, span kv.Span, existed bool) error {
+	if !existed && s.locks.TryAcquire(lock.Request{Span: span, Mode: lock.Exclusive, Grip: lock.Firm}) {
+		s.noteExplicit(span)
+		return nil
+	}
+	if err := s.lockDeferred(ctx, s.acquireOrShed); err != nil {
+		return err
+	}
+	return s.Lock(ctx, span, Access{Mode: Update, Explicit: true})
 }
 
 func (s *Scheduler) acquireOrDefer(ctx context.Context, r lock.Request) error {
@@ -187,11 +202,11 @@ func (s *Scheduler) justDeferred(r lock.Request) bool {
 }
 
 // lockDeferred ends optimism.
-func (s *Scheduler) lockDeferred(ctx context.Context) error {
+func (s *Scheduler) lockDeferred(ctx context.Context, acquire func(context.Context, lock.Request) error) error {
 	for len(s.deferred) > 0 {
 		s.deferred = s.deferred[s.locks.TryAcquireAll(s.deferred):]
 		if len(s.deferred) > 0 {
-			if err := s.acquire(ctx, s.deferred[0]); err != nil {
+			if err := acquire(ctx, s.deferred[0]); err != nil {
 				return err
 			}
 			s.deferred = s.deferred[1:]

@@ -42,7 +42,7 @@ func (s *Scheduler) lockInBatch(ctx context.Context, r lock.Request) error {
 		return nil
 	}
 	if len(s.deferred) >= locksPerBatch {
-		if err := s.lockDeferred(ctx); err != nil {
+		if err := s.lockDeferred(ctx, s.acquire); err != nil {
 			return err
 		}
 	}
@@ -56,7 +56,7 @@ func (s *Scheduler) EndBulkInsert(ctx context.Context) error {
 	if s.optimistic || len(s.deferred) == 0 {
 		return nil
 	}
-	if err := s.lockDeferred(ctx); err != nil {
+	if err := s.lockDeferred(ctx, s.acquire); err != nil {
 		return err
 	}
 	if !s.txn.Valid() {

@@ -230,5 +230,5 @@ func (h *hotRow) rejection() rejection {
 // expendable reports whether the transaction may be turned away. An autocommit statement is not the
 // cause of the queue, since it holds the row for no round trip, and few callers would run it again.
 func (s *Scheduler) expendable() bool {
-	return !s.opts.Client.Patient && !s.opts.OneShot && s.requests <= maxExpendableLocks
+	return !s.opts.Client.Patient && !s.opts.OneShot && s.requests+len(s.deferred) <= maxExpendableLocks
 }
