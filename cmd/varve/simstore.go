@@ -117,6 +117,7 @@ func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
 	delay(&f.StaleListings, "stale-listings", "`delay` until listings show a write or a delete")
 	delay(&f.StaleOverwrites, "stale-overwrites", "`delay` until reads show an overwrite")
 	delay(&f.Cached404s, "cached-404s", "`delay` until a name that was found missing is looked up again")
+	flags.StringVar((*string)(&f.Dates), "dates", string(f.Dates), "date replies as this `service` does: s3, gcs or azure")
 	flags.StringVar((*string)(&f.Outage), "outage", "", "cut off all clients in this `way`: refuse, black-hole, one-way, no-reads or no-writes")
 	flags.StringToStringVar(&options.clientOutages, "client-outages", nil, "cut off some clients: `key=way`,... by access key id")
 	flags.BoolVar(&f.IgnoreConditions, "ignore-conditions", false, "be a bad store: ignore If-None-Match")

@@ -106,8 +106,22 @@ func (c *Client) askTimeWhile(ctx context.Context, pause time.Duration, wanted f
 	return nil
 }
 
+// askTime sends the cheapest request whose reply has the store's most exact kind of date.
 func (c *Client) askTime(ctx context.Context) error {
+	if !c.clock.WantsSuccess() {
+		return c.askRoughTime(ctx)
+	}
+	_, err := c.List(AsHint(WithPriority(ctx, PriorityLog)), clockName, "", 1)
+	return unlessAnswered(err)
+}
+
+// askRoughTime sends the cheapest request of all.
+func (c *Client) askRoughTime(ctx context.Context) error {
 	_, err := c.Peek(AsHint(WithPriority(ctx, PriorityLog)), clockName, Range{}, nil)
+	return unlessAnswered(err)
+}
+
+func unlessAnswered(err error) error {
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRejected) { // a rejection, too, is a reply with a date
 		return nil
 	}
@@ -127,17 +141,16 @@ func (c *Client) awaitingDate(ctx context.Context) context.Context {
 }
 
 // ReportDate is for a Bucket to call, with a request's context, when the reply tells the
-// store's time of day. The date may have been rounded down to a second.
-func ReportDate(ctx context.Context, date time.Time) {
+// store's time of day, to the second.
+func ReportDate(ctx context.Context, date clock.Date) {
 	if s, ok := ctx.Value(sentKey{}).(sent); ok {
-		s.by.clock.Observe(date, s.at)
-		s.by.overhearDate(ctx, date, s.at)
+		s.by.overhearDate(ctx, s.by.clock.ObserveDate(date, s.at), s.at)
 	}
 }
 
 type modifiedKey struct{}
 
-// AwaitingModified returns a context for reading one object, and a function that afterwards tells when the store received it, or zero.
+// AwaitingModified returns a context for reading one object, and a function that afterwards tells when the store received it, rounded down, or zero.
 func AwaitingModified(ctx context.Context) (context.Context, func() base.Timestamp) {
 	at := new(atomic.Int64)
 	return context.WithValue(ctx, modifiedKey{}, at), func() base.Timestamp { return base.Timestamp(at.Load()) }
@@ -146,6 +159,9 @@ func AwaitingModified(ctx context.Context) (context.Context, func() base.Timesta
 // ReportModified is for a Bucket to call, like ReportDate, when a reply tells when its object was written.
 func ReportModified(ctx context.Context, modified time.Time) {
 	if at, ok := ctx.Value(modifiedKey{}).(*atomic.Int64); ok {
+		if s, ok := ctx.Value(sentKey{}).(sent); ok && s.by.clock.RoundsUp() {
+			modified = modified.Add(-time.Second)
+		}
 		at.Store(int64(base.TimestampOf(modified)))
 	}
 }

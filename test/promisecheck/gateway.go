@@ -42,7 +42,8 @@ func newGateway(store string) *gateway {
 	forward.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	forward.ModifyResponse = func(r *http.Response) error {
 		if skew := g.mischief.Load().skew; skew != 0 {
-			r.Header.Set("Date", time.Now().Add(skew).UTC().Format(http.TimeFormat))
+			date, _ := http.ParseTime(r.Header.Get("Date"))
+			r.Header.Set("Date", date.Add(skew).Format(http.TimeFormat))
 		}
 		r.Body = narrowed{r.Body, g}
 		return nil

@@ -78,6 +78,7 @@ type Checked struct {
 
 	mu    sync.Mutex // orders changes of belief, and guards the rest
 	rival rival
+	dates habitWatch
 	ntp   ntpWatch
 	lead  lead
 	audit audit
@@ -317,23 +318,29 @@ func (c *Checked) Extend(d time.Duration) {
 	}
 }
 
-// Observe takes in the date on a reply that has just arrived, to a request sent at the given instant.
-func (c *Checked) Observe(date time.Time, sent Instant) {
+// Observe is ObserveDate for a date that was rounded down.
+func (c *Checked) Observe(date time.Time, sent Instant) { c.ObserveDate(Date{Time: date}, sent) }
+
+// ObserveDate takes in the date on a reply that has just arrived, to a request sent at the given instant. It returns what the date stands for.
+func (c *Checked) ObserveDate(date Date, sent Instant) Span {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	machine := c.readMachine()
-	reply := estimateFrom(date.Round(0), sent, machine.at)
 	c.reviewLocked(machine) // the time that was told until now
+	span := c.readDateLocked(date, sent, machine.at)
+	reply := estimateFrom(span, sent, machine.at)
 	old := c.beliefLocked(machine)
 	next, accepted := c.reviseLocked(old, reply, machine.wall)
 	if accepted {
-		c.adoptLocked(old, next, machine, sent)
+		c.adoptLocked(old, next, machine, sent, span.Length == dateResolution || !c.dates.roundsUp())
 	}
-	c.hearLocked(reply, sent, machine, accepted)
+	c.hearLocked(reply, span.Length-dateResolution, sent, machine, accepted)
+	return span
 }
 
 // adoptLocked replaces the belief, through the reply to a request sent at the given instant.
-func (c *Checked) adoptLocked(old *belief, next belief, machine reading, sent Instant) {
+// Only a reply that is sharp, which is to have the best kind of date that the store gives, makes the estimate fresh.
+func (c *Checked) adoptLocked(old *belief, next belief, machine reading, sent Instant, sharp bool) {
 	now := machine.at
 	next.corroborated = next.corroborated || machine.wall.Sub(next.midpoint(now)).Abs() <= MaxUnexplained
 	if next.synchronised && !c.ntp.synchronised() && c.audit.open != nil { // NTP has sided with the dates
@@ -345,7 +352,7 @@ func (c *Checked) adoptLocked(old *belief, next belief, machine reading, sent In
 	}
 	next.reviewTrial(old, machine)
 	next.seen = machine
-	if now.Sub(sent) <= quickReply && sent >= next.setForward {
+	if now.Sub(sent) <= quickReply && sent >= next.setForward && sharp {
 		next.freshUntil = now.Add(freshFor)
 	}
 	c.rival = rival{}

@@ -226,11 +226,19 @@ func (a *audit) followDates(steady reading, skew time.Duration) {
 	}
 }
 
-// time takes in how promptly a request was dated.
-func (a *audit) time(o offset, sent Instant) {
-	if o.most <= max(o.least, 0)+MaxError {
+// forgetMisreadDates drops what such dates may have caused. If the clock is really wrong, later replies will say so.
+func (a *audit) forgetMisreadDates() {
+	a.slow, a.fast = alibis{}, alibis{}
+	if ch := a.open; ch != nil && ch.moved == 0 && max(ch.slow, ch.fast) <= MaxError && ch.within() <= 4*MaxError {
+		a.open = nil
+	}
+}
+
+// time takes in how promptly a request was dated. A reply that seems late only because its date may be old shows neither.
+func (a *audit) time(o offset, age time.Duration, sent Instant) {
+	if hidden := o.most - max(o.least, 0); hidden <= MaxError {
 		a.prompt = later(a.prompt, reading{a.told.carriedTo(sent), sent})
-	} else if sent >= a.vague {
+	} else if hidden-age > MaxError && sent >= a.vague {
 		a.vague, a.hidden = sent, o.most
 	}
 }
@@ -306,8 +314,8 @@ func (c *Checked) reviewLocked(machine reading) (agreed bool) {
 	return false
 }
 
-// hearLocked takes in what one reply shows. One that the belief has set aside can raise a doubt, but not settle one.
-func (c *Checked) hearLocked(reply estimate, sent Instant, machine reading, accepted bool) {
+// hearLocked takes in what one reply shows, whose date may be so old. One that the belief has set aside can raise a doubt, but not settle one.
+func (c *Checked) hearLocked(reply estimate, age time.Duration, sent Instant, machine reading, accepted bool) {
 	a, agreed := &c.audit, c.reviewLocked(machine)
 	o := offset{reply.earliest.Sub(a.told.wall), reply.latest.Sub(a.told.wall)}
 	if c.lead.follow(o, machine.at) {
@@ -315,10 +323,10 @@ func (c *Checked) hearLocked(reply estimate, sent Instant, machine reading, acce
 	}
 	var lag time.Duration
 	if c.ntp.synchronised() {
-		lag = dateResolution // some servers renew their Date only once a second, and no freeze puts a clock ahead
+		lag = dateResolution - age // some servers renew their Date only once a second, and no freeze puts a clock ahead
 	}
 	o = o.less(c.lead.proved)
-	a.time(o, sent)
+	a.time(o, age, sent)
 	if a.open != nil && o.distance() <= MaxUnexplained {
 		a.open.endWildDates(o, sent, a.told.at)
 	}

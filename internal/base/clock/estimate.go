@@ -6,7 +6,7 @@ const (
 	// driftDivisor allows the monotonic clock to run a twentieth fast or slow, which is
 	// what leases allow for too. A time daemon that slews at full speed comes close.
 	driftDivisor = 20
-	// dateResolution is that of an HTTP Date header, which is rounded down.
+	// dateResolution is that of an HTTP Date header.
 	dateResolution = time.Second
 	// Tolerance is how far two right clocks may differ.
 	Tolerance = 100 * time.Millisecond
@@ -19,9 +19,9 @@ type estimate struct {
 }
 
 // estimateFrom returns what one reply shows: its date was written at some moment of the round trip.
-func estimateFrom(date time.Time, sent, received Instant) estimate {
-	roundTrip := received.Sub(sent)
-	return estimate{at: received, earliest: date, latest: date.Add(dateResolution + roundTrip + roundTrip/driftDivisor)}
+func estimateFrom(date Span, sent, received Instant) estimate {
+	earliest, roundTrip := date.Earliest.Round(0), received.Sub(sent)
+	return estimate{at: received, earliest: earliest, latest: earliest.Add(date.Length + roundTrip + roundTrip/driftDivisor)}
 }
 
 func (e estimate) width() time.Duration { return e.latest.Sub(e.earliest) }

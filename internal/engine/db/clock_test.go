@@ -40,6 +40,7 @@ func (s timed) takeOver(id base.DatabaseID) timed {
 	client := objstore.NewClient(simstore.Dated{Bucket: cmp.Or[objstore.Bucket](s.way, s.bucket), Now: s.store.Wall}, objstore.Config{Clock: s.machine})
 	env := db.NewEnv(db.EnvConfig{Store: client, Cache: dbtest.NewEnv(s.t, s.bucket).Cache})
 	s.source = &source{t: s.t, bucket: s.bucket, env: env, DB: dbtest.OpenIn(s.t, env, id, db.Options{})}
+	s.ok(client.SyncClock(s.t.Context(), 0)) // as a node does when it starts
 	return s
 }
 

@@ -66,6 +66,9 @@ type Faults struct {
 	// Cached404s is how long a name that was found missing goes on looking so.
 	Cached404s Delay `json:"cached-404s"`
 
+	// Dates is how the service dates its replies. In process, Dated does that.
+	Dates Habit `json:"dates"`
+
 	// Outage cuts off every client; without one, ClientOutages cuts off some.
 	Outage        Outage            `json:"outage"`
 	ClientOutages map[string]Outage `json:"client-outages"`
@@ -92,6 +95,7 @@ func Typical() Faults {
 		ConnectionBandwidth: 90e6,
 		PrefixWrites:        3500,
 		PrefixReads:         5500,
+		Dates:               S3,
 	}
 }
 
@@ -123,7 +127,7 @@ func Hostile() Faults {
 
 // Validate reports the settings that make no sense.
 func (f *Faults) Validate() error {
-	errs := []error{f.Outage.validate()}
+	errs := []error{f.Outage.validate(), f.Dates.validate()}
 	for _, outage := range f.ClientOutages {
 		errs = append(errs, outage.validate())
 	}

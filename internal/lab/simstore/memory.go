@@ -41,9 +41,9 @@ func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func inMemory(ctx context.Context, data []byte) indexed[[]byte] {
-	now, dated := ctx.Value(clockKey{}).(func() time.Time)
-	if !dated {
-		now = time.Now
+	now := time.Now
+	if d, dated := ctx.Value(clockKey{}).(Dated); dated {
+		now = d.Stamp
 	}
 	return indexed[[]byte]{bytes.Clone(data), int64(len(data)), now().UnixNano()}
 }
@@ -60,8 +60,8 @@ func (m *Memory) Get(ctx context.Context, name string, r objstore.Range) ([]byte
 	if !ok {
 		return nil, objstore.ErrNotFound
 	}
-	if ctx.Value(clockKey{}) != nil {
-		objstore.ReportModified(ctx, time.Unix(0, object.modified).Truncate(time.Second))
+	if d, dated := ctx.Value(clockKey{}).(Dated); dated {
+		objstore.ReportModified(ctx, d.Habit.ObjectDate(time.Unix(0, object.modified)))
 	}
 	offset, length := clamp(r, object.bytes)
 	return append([]byte{}, object.contents[offset:offset+length]...), nil

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/lab/simstore/service"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -25,6 +27,10 @@ const gs, azblob = "gs://bucket/p", "azblob://bucket/p"
 func mock(t *testing.T, url string, handle http.HandlerFunc) objstore.Bucket {
 	server := httptest.NewServer(handle)
 	t.Cleanup(server.Close)
+	t.Setenv("AWS_ENDPOINT_URL", server.URL)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	t.Setenv("AWS_REGION", "us-east-1")
 	t.Setenv("STORAGE_EMULATOR_HOST", server.URL)
 	t.Setenv("AZURE_STORAGE_CONNECTION_STRING", "BlobEndpoint="+server.URL+"/account;SharedAccessSignature=sig=hunter2")
 	return open(t, url)
@@ -190,6 +196,31 @@ func TestAReplyDescribesItsObjectAndBeginsWhereItWasAskedTo(t *testing.T) {
 		}
 		if data, err := b.Get(t.Context(), "x", objstore.Range{Offset: 3, Length: 2}); err == nil {
 			t.Errorf("%s gave %q for another range", url, data)
+		}
+	}
+}
+
+func TestEachServicesDatesBearOutARightClock(t *testing.T) {
+	for _, habit := range simstore.Habits {
+		store := simstore.New(simstore.NewMemory(), 1)
+		t.Cleanup(store.Close)
+		store.SetFaults(simstore.Faults{Dates: habit})
+		c := objstore.NewClient(mock(t, "s3://bucket/p", service.NewHandler(store).ServeHTTP), objstore.Config{})
+		for i := range 30 {
+			name, before := fmt.Sprint(i), time.Now().Truncate(time.Second)
+			if _, err := c.Peek(t.Context(), name, objstore.Range{}, nil); !errors.Is(err, objstore.ErrNotFound) {
+				t.Fatal(err)
+			}
+			if err := c.Create(t.Context(), name, []byte("x"), nil); err != nil {
+				t.Fatal(err)
+			}
+			ctx, modified := objstore.AwaitingModified(t.Context())
+			if _, err := c.Peek(ctx, name, objstore.Range{}, nil); err != nil || modified().Time().Before(before) || modified().Time().After(time.Now()) {
+				t.Fatalf("%s: an object from after %v was written at %v, %v", habit, before, modified(), err)
+			}
+			if status, doubts := c.Clock().Status(), c.Clock().Doubts(); status.State != clock.Agreed || len(doubts) > 0 {
+				t.Fatalf("%s: the clock is %+v, with the doubts %v", habit, status, doubts)
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/johannesboyne/gofakes3"
 
@@ -17,6 +18,7 @@ type exchange struct {
 	http.ResponseWriter
 	request *http.Request
 	conn    *simstore.Conn
+	habit   simstore.Habit
 
 	status int    // if set, replaces the status that gofakes3 chooses
 	etag   string // of the object that a PUT wrote
@@ -32,7 +34,29 @@ func (x *exchange) WriteHeader(status int) {
 	if x.status != 0 {
 		status = x.status
 	}
+	x.date(status)
 	x.ResponseWriter.WriteHeader(status)
+}
+
+// Write implements http.ResponseWriter.
+func (x *exchange) Write(body []byte) (int, error) {
+	x.date(http.StatusOK)
+	return x.ResponseWriter.Write(body)
+}
+
+// date signs and dates the reply, unless that has been done.
+func (x *exchange) date(status int) {
+	if header := x.Header(); header.Get("Date") == "" {
+		header.Set("Date", x.habit.ReplyDate(time.Now(), status/100 == 2).Time.UTC().Format(http.TimeFormat))
+		header.Set("Server", x.habit.Server())
+		if x.habit == simstore.Azure && x.request.Method == http.MethodPut && status == http.StatusOK {
+			header.Set("Last-Modified", x.lastModified(time.Now()))
+		}
+	}
+}
+
+func (x *exchange) lastModified(written time.Time) string {
+	return x.habit.ObjectDate(written).UTC().Format(http.TimeFormat)
 }
 
 // translate turns the store's error into S3's. If the client is to hear nothing,

@@ -110,7 +110,7 @@ func (x *exchange) GetObject(bucket, key string, wanted *gofakes3.ObjectRangeReq
 	} else if rangeErr != nil {
 		return nil, rangeErr
 	}
-	return describe(key, object, part), nil
+	return x.describe(key, object, part), nil
 }
 
 // HeadObject implements gofakes3.Backend.
@@ -119,10 +119,10 @@ func (x *exchange) HeadObject(bucket, key string) (*gofakes3.Object, error) {
 	if err != nil {
 		return nil, x.translate(err, key)
 	}
-	return describe(key, object, nil), nil
+	return x.describe(key, object, nil), nil
 }
 
-func describe(key string, object simstore.Object, part *gofakes3.ObjectRange) *gofakes3.Object {
+func (x *exchange) describe(key string, object simstore.Object, part *gofakes3.ObjectRange) *gofakes3.Object {
 	return &gofakes3.Object{
 		Name:     key,
 		Size:     object.Bytes,
@@ -131,7 +131,7 @@ func describe(key string, object simstore.Object, part *gofakes3.ObjectRange) *g
 		Contents: io.NopCloser(bytes.NewReader(object.Data)),
 		Metadata: map[string]string{
 			"Content-Type":  "application/octet-stream",
-			"Last-Modified": object.Modified.UTC().Format(http.TimeFormat),
+			"Last-Modified": x.lastModified(object.Modified),
 		},
 	}
 }

@@ -51,7 +51,7 @@ func isSick(store *simstore.Store, r *http.Request) bool {
 // interface has no room for a context or a client, so each request gets a
 // backend, and a server, of its own. They cost a few allocations.
 func serveS3(store *simstore.Store, w http.ResponseWriter, r *http.Request) {
-	x := &exchange{ResponseWriter: w, request: r, conn: store.Connect(accessKey(r))}
+	x := &exchange{ResponseWriter: w, request: r, conn: store.Connect(accessKey(r)), habit: store.Faults().Dates}
 	if feature := unsupported(r); feature != "" {
 		http.Error(w, "<Error><Code>NotImplemented</Code><Message>The simulated store does not support "+
 			feature+"</Message></Error>", http.StatusNotImplemented)
@@ -59,6 +59,7 @@ func serveS3(store *simstore.Store, w http.ResponseWriter, r *http.Request) {
 	}
 	gofakes3.New(x, gofakes3.WithTimeSkewLimit(0), gofakes3.WithMetadataSizeLimit(0),
 		gofakes3.WithHostBucketBase("localhost")).Server().ServeHTTP(x, r)
+	x.date(http.StatusOK) // if the reply has no body
 	if x.etag != "" {
 		w.Header().Set("ETag", x.etag) // in place of the MD5 that gofakes3 was spared
 	}
