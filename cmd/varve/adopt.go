@@ -23,7 +23,10 @@ copy would be missing from the original. This command records the new address in
 ones. Run it with the nodes' --store and endpoint.
 
 The copy must be whole, and made while every node was stopped. Otherwise use "varve recover".
-Nothing stops nodes that still use the original, and a cluster needs a new --etcd-prefix.`,
+Nothing stops nodes that still use the original, and a cluster needs a new --etcd-prefix.
+
+Run it too after putting an older copy back at the same address. A reader of a feed goes on if
+the copy has every commit that it has read, and otherwise gets error 1236.`,
 		Example: `  varve adopt --store s3://fernleaf-2/varve
   varve adopt --also --store 's3://fernleaf/varve?endpoint=https://zone-b.example'`,
 		Args: cobra.NoArgs,

@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/cache"
@@ -497,6 +498,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 		Spill: openSpill(cfg), Store: p.lifecycleManager.Env.Store,
 	})
 	p.onClose(p.engine.Close)
+	p.engine.Feeds().Forks = (&address.ForkReader{Store: p.store}).Read
 	p.hasSQL.Store(true)
 	p.forgetDropped()
 	watching, stop := context.WithCancel(context.Background())

@@ -158,3 +158,41 @@ func TestARecordKeepsItsFormatAndHoldsNoPassword(t *testing.T) {
 		t.Errorf("it is %s, with %q", got, record.Addresses)
 	}
 }
+
+// lagging is a bucket whose listings and reads hide one object, until a create of that name has lost.
+type lagging struct {
+	objstore.Bucket
+	hidden *string
+}
+
+func (b lagging) List(ctx context.Context, prefix, after string, limit int) ([]objstore.Entry, error) {
+	entries, err := b.Bucket.List(ctx, prefix, after, limit+1)
+	entries = slices.DeleteFunc(entries, func(e objstore.Entry) bool { return e.Name == *b.hidden })
+	return entries[:min(limit, len(entries))], err
+}
+
+func (b lagging) Get(ctx context.Context, name string, part objstore.Range) ([]byte, error) {
+	if name == *b.hidden {
+		return nil, objstore.ErrNotFound
+	}
+	return b.Bucket.Get(ctx, name, part)
+}
+
+func (b lagging) Create(ctx context.Context, name string, data []byte) error {
+	if name == *b.hidden {
+		*b.hidden = ""
+	}
+	return b.Bucket.Create(ctx, name, data)
+}
+
+func TestAForkIsFoundThoughTheStoreHidesItsRecord(t *testing.T) {
+	bucket := simstore.NewMemory()
+	must(t, admit(t.Context(), bucket, false, 0))
+	_, _, err := Adopt(t.Context(), bucket, false)
+	must(t, err)
+	store := objstore.NewClient(lagging{bucket, new(recordName(2))}, objstore.Config{})
+	defer store.Close()
+	if forks, err := (&ForkReader{Store: store}).Read(t.Context()); len(forks) != 1 || err != nil {
+		t.Errorf("found %v: %v", forks, err)
+	}
+}

@@ -18,8 +18,6 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/engine/layout"
-	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -135,15 +133,8 @@ func (c claim) keptRecord() bool {
 
 // lastClaim may be stale. It returns the zero claim if the store shows none that can be read.
 func lastClaim(ctx context.Context, store *objstore.Client) (claim, error) {
-	entries, err := store.List(ctx, layout.ManifestPrefix(base.SystemDatabase), "", 1)
-	if err != nil || len(entries) == 0 {
-		return claim{}, err
-	}
-	number, _ := layout.ParseManifest(base.SystemDatabase, entries[0].Name)
-	m, err := manifest.Read(ctx, store, base.SystemDatabase, max(number, 1))
-	if base.IsCorruption(err) {
-		return claim{}, nil // whoever opens the database reports that
-	} else if err != nil {
+	m, err := listedManifest(ctx, store, base.SystemDatabase)
+	if m == nil {
 		return claim{}, err
 	}
 	return claim{m.Epoch, m.Owner}, nil
@@ -184,12 +175,17 @@ func (a Applicant) contest(ctx context.Context, address string) (same bool, _ er
 	return a.Store.SharedWith(ctx, func(ctx context.Context, name string) (bool, error) { return other.Contest(ctx, name, challenge) }, challenge)
 }
 
-// Adopt records a bucket's address, in place of the others unless keepOthers is set. It returns the address, and those that it replaces.
+// Adopt records a bucket's address, and unless keepOthers is set drops the others and records a Fork.
+// It returns the address, and those that it replaces.
 func Adopt(ctx context.Context, bucket objstore.Bucket, keepOthers bool) (own string, replaced []string, err error) {
 	store := objstore.NewClient(bucket, objstore.Config{})
 	defer store.Close()
 	own = of(bucket)
 	last, err := lastClaim(ctx, store)
+	var fork string
+	if err == nil && !keepOthers {
+		fork, err = storeFork(ctx, store)
+	}
 	var r record
 	for won := false; !won && err == nil; {
 		if r, err = newest(ctx, store, r); err != nil {
@@ -200,7 +196,7 @@ func Adopt(ctx context.Context, bucket objstore.Bucket, keepOthers bool) (own st
 		if keepOthers {
 			kept, replaced = replaced, nil
 		} else {
-			r.Adopted = max(r.Adopted, last.epoch)
+			r.Adopted, r.Forks = max(r.Adopted, last.epoch), append(slices.Clip(r.Forks), fork)
 		}
 		r, won, err = r.follow(ctx, store, append(kept, own))
 	}

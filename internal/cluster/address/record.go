@@ -6,6 +6,7 @@
 package address
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,6 +33,8 @@ type Contents struct {
 	Addresses []string `json:"addresses"`
 	// Adopted is the system database's epoch when the bucket was last adopted in its own right. Who had it until then has no say.
 	Adopted base.Epoch `json:"adopted,omitempty"`
+	// Forks names the Fork of each such adoption, oldest first.
+	Forks []string `json:"forks,omitempty"`
 }
 
 // record has the number zero if the bucket has none.
@@ -53,13 +56,20 @@ func Decode(object []byte) (c Contents, _ error) {
 	return c, err
 }
 
-// Check reads the newest record that the store shows. If that is corrupt, it returns a *base.CorruptionError.
+// Check reads the newest record that the store shows, and its forks. If one is corrupt, it returns a *base.CorruptionError.
 func Check(ctx context.Context, store *objstore.Client) error {
 	r, err := newest(ctx, store, record{})
-	if err == nil && r.corrupt {
-		return &base.CorruptionError{Object: recordName(r.number), Err: errors.New(`no node can start until it is put back, or "varve adopt" replaces it`)}
+	if err = cmp.Or(err, r.checkWhole()); err == nil {
+		_, err = r.readForks(ctx, store)
 	}
 	return err
+}
+
+func (r record) checkWhole() error {
+	if r.corrupt {
+		return &base.CorruptionError{Object: recordName(r.number), Err: errors.New(`no node can start until it is put back, or "varve adopt" replaces it`)}
+	}
+	return nil
 }
 
 // newest returns the last record that the store shows, or known if it shows none later. It may be stale.
@@ -95,7 +105,7 @@ func (r *record) decode(object []byte) (err error) {
 
 // follow tries to create the record after r, with other addresses, and returns whichever has that number.
 func (r record) follow(ctx context.Context, store *objstore.Client, addresses []string) (_ record, won bool, _ error) {
-	next := record{number: r.number + 1, Contents: Contents{addresses[max(len(addresses)-maxAddresses, 0):], r.Adopted}}
+	next := record{number: r.number + 1, Contents: Contents{addresses[max(len(addresses)-maxAddresses, 0):], r.Adopted, r.Forks}}
 	body, _ := json.Marshal(next.Contents)
 	rival := record{number: next.number}
 	switch err := store.Create(ctx, recordName(next.number), codec.End(append(format.Begin(len(body)), body...)), rival.decode); {

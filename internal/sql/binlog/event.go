@@ -50,6 +50,13 @@ func Cut(events []byte) (first Event, rest []byte) {
 // EndsCommit is for an event that has not been sealed.
 func (e Event) EndsCommit() bool { return e[offsetAt] == endsCommit }
 
+// Attribute says which Source a commit is from, if this is the event that has its GTID. It is for an event that has not been sealed.
+func (e Event) Attribute(s Source) {
+	if e[typeAt] == gtidEvent {
+		copy(e[headerBytes+1:], s[:])
+	}
+}
+
 // Seal completes an event that ends at an offset in its file, or at zero if it is in no file.
 func (e Event) Seal(end uint64) Event {
 	le.PutUint32(e[offsetAt:], uint32(end))
@@ -71,7 +78,7 @@ func (f File) metadata() mysql.BinlogEventMetadata {
 
 // Header returns the events with which a file begins: its format, and the GTIDs before it.
 func (f File) Header(now base.Timestamp) (description, previous Event) {
-	gtids, err := mysql.ParseMysql56GTIDSet(f.Source.GTIDs(f.After))
+	gtids, err := mysql.ParseMysql56GTIDSet(f.GTIDs())
 	if err != nil {
 		panic("binlog: " + err.Error())
 	}

@@ -25,7 +25,7 @@ func (s *showBuilder) aboutFeed() (err error) {
 	case s.Subject == "master status":
 		s.set("File Position:uint Binlog_Do_DB Binlog_Ignore_DB Executed_Gtid_Set")
 		if ok {
-			s.rows = []row{{file.String(), uint64(binlog.FirstOffset), "", "", file.Source.GTIDs(file.After)}}
+			s.rows = []row{{file.String(), uint64(binlog.FirstOffset), "", "", file.GTIDs()}}
 		}
 	case ok: // a file has no end, so the first holds all the others
 		s.set("Log_name File_size:uint Encrypted", row{file.String(), uint64(0), "No"})

@@ -100,7 +100,11 @@ func (s *Service) dump(ctx *sql.Context, p *account.Principal, req Request, clie
 	d.sub = subscription{Database: entry, HeldSince: s.heldSince(p, name)}
 	if d.sub.Database.Name == "" {
 		return errFatal.New("Unknown database '%s'", name)
-	} else if err := req.place(d); err != nil {
+	}
+	h, err := s.history(ctx, entry.ID)
+	if err != nil {
+		return err
+	} else if err := req.place(d, h); err != nil {
 		return err
 	}
 	tasks.Go(d.follow)
@@ -162,7 +166,10 @@ func (d *dump) begin(e extent) error {
 			return errFatal.New("The reader has commit %d of '%s', which has only %d", i.end-1, d.sub.Database.Name, e.Last)
 		}
 	}
-	d.sub.After, d.sub.Earliest, d.last, d.file.After = e.After, false, e.Last, e.After
+	d.sub.After, d.sub.Earliest, d.last = e.After, false, e.Last
+	if d.file.Source == (binlog.Source{}) { // the client has named none
+		d.file = d.file.History.File(e.After)
+	}
 	d.client.Send(d.file.Greeting(d.resumeAt, strings.EqualFold(d.checksum, "CRC32")))
 	if d.resumeAt > binlog.FirstOffset {
 		description, _ := d.file.Header(d.now())
@@ -171,7 +178,7 @@ func (d *dump) begin(e extent) error {
 	if err := d.beginFile(); err != nil {
 		return err
 	}
-	return d.flushAfter(d.checkEnd())
+	return d.flushAfter(d.betweenCommits(false))
 }
 
 func (d *dump) now() base.Timestamp { return base.TimestampOf(d.service.System.Now()) }
@@ -202,7 +209,7 @@ func (d *dump) rotate() error {
 	if d.offset < d.resumeAt {
 		return nil
 	}
-	d.file.After, d.resumeAt = d.sub.After, 0
+	d.file, d.resumeAt = d.file.History.File(d.sub.After), 0
 	if err := d.append(d.file.Rotation(d.now())); err != nil {
 		return err
 	}
@@ -237,6 +244,7 @@ func (d *dump) takeEvent(e binlog.Event) error {
 	d.taken++
 	endsCommit, skipped := e.EndsCommit(), len(d.has) > 0 && d.has[0].first <= d.sub.After+1
 	if !skipped {
+		e.Attribute(d.file.Source)
 		if err := d.append(e); err != nil {
 			return err
 		}
@@ -252,7 +260,15 @@ func (d *dump) takeEvent(e binlog.Event) error {
 	for ; len(d.has) > 0 && d.has[0].end <= d.sub.After+1; d.has = d.has[1:] {
 		full = true // the offsets of this file count the commits that were left out
 	}
-	if full {
+	return d.betweenCommits(full)
+}
+
+// betweenCommits begins a new file if this one is full, or has the last commit of its source.
+func (d *dump) betweenCommits(full bool) error {
+	ends := d.file.EndsAt(d.sub.After)
+	if ends && d.offset < d.resumeAt {
+		return d.errParted()
+	} else if ends || full {
 		if err := d.rotate(); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func TestAStreamGoesOnFromWhereverItsOwnerWasLost(t *testing.T) {
 	}
 	received := func(eventsOfOwners ...int) []byte {
 		var client recorder
-		d := &dump{client: &client, offset: binlog.FirstOffset}
+		d := &dump{client: &client, offset: binlog.FirstOffset, file: binlog.NewHistory(base.DatabaseID{1}).File(0)}
 		for _, events := range append(eventsOfOwners, commits*eventsOfEach) {
 			serve(d, events)
 		}
@@ -69,7 +69,7 @@ func FuzzRequest(f *testing.F) {
 		for _, parse := range []func([]byte) (Request, error){ByPosition, ByGTID} {
 			req, err := parse(arguments)
 			if err == nil {
-				err = req.place(new(dump))
+				err = req.place(new(dump), binlog.NewHistory(base.DatabaseID{}))
 			}
 			if err != nil && !errFatal.Is(err) {
 				t.Errorf("%x gives %v", arguments, err)

@@ -18,8 +18,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/binlog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
@@ -38,6 +40,23 @@ type Service struct {
 	Peers   *rpc.Network // nil outside a cluster
 	// Retention is that of a database which has none of its own.
 	Retention time.Duration
+	// Forks, unless it is nil, returns the adoptions of the store.
+	Forks func(context.Context) ([]address.Fork, error)
+}
+
+// history returns the sources of a database's commits.
+func (s *Service) history(ctx context.Context, id base.DatabaseID) (binlog.History, error) {
+	h := binlog.NewHistory(id)
+	if s.Forks == nil {
+		return h, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, system.StoreTimeout(ctx))
+	defer cancel()
+	forks, err := s.Forks(ctx)
+	for _, f := range forks {
+		h = h.Fork(f.Nonce, f.Shared[id])
+	}
+	return h, err
 }
 
 // Granted returns the database whose feed an account may read, or "" if there is none. Clients ask

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 
-	"github.com/varvedb/varve/internal/sql/binlog"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -19,7 +18,11 @@ func (s *Service) ImportStatus(ctx context.Context, args []string) ([][]string, 
 	if err != nil {
 		return nil, err
 	}
-	status.GTIDs = binlog.Source(d.Manager().DB().ID()).GTIDs(opened)
+	h, err := s.history(ctx, d.Manager().DB().ID())
+	if err != nil {
+		return nil, err
+	}
+	status.GTIDs = h.File(opened).GTIDs()
 	text, err := json.Marshal(status)
 	return [][]string{{string(text)}}, err
 }

@@ -80,24 +80,44 @@ func ByGTID(arguments []byte) (Request, error) {
 }
 
 // place sets where a dump of its database begins.
-func (req Request) place(d *dump) error {
-	source, name := binlog.Source(d.sub.Database.ID), d.sub.Database.Name
-	d.file.Source, d.resumeAt = source, binlog.FirstOffset
-	switch file, ok := binlog.ParseFile(req.file); {
+func (req Request) place(d *dump, h binlog.History) error {
+	d.file, d.resumeAt = binlog.File{History: h}, binlog.FirstOffset
+	file, ok := h.ParseFile(req.file)
+	last, ofDatabase := h.Last(file.Source)
+	switch {
 	case req.byGTID:
-		d.has = slices.SortedFunc(slices.Values(req.gtids[source]), func(a, b interval) int { return cmp.Compare(a.first, b.first) })
-		if len(d.has) == 0 && len(req.gtids) > 0 {
-			return errFatal.New("The reader has GTIDs, but none of '%s', whose UUID is %s; begin from a dump", name, source.UUID())
-		}
-		for ; len(d.has) > 0 && d.has[0].first <= d.sub.After+1; d.has = d.has[1:] {
-			d.sub.After = max(d.sub.After, d.has[0].end-1)
-		}
+		return req.placeByGTID(d, h)
 	case req.file == "" && req.offset <= binlog.FirstOffset:
 		d.sub.Earliest = true
-	case !ok || file.Source != source:
-		return errFatal.New("'%.100s' is no file of the feed of '%s', whose names begin with %v", req.file, name, d.sub.Database.ID)
+	case !ok || !ofDatabase:
+		return errFatal.New("'%.100s' is no file of the feed of '%s', whose names begin with %v", req.file, d.sub.Database.Name, base.DatabaseID(h.Current()))
+	case file.After > last:
+		return d.errParted()
 	default:
-		d.sub.After, d.resumeAt = file.After, max(req.offset, binlog.FirstOffset)
+		d.file, d.sub.After, d.resumeAt = file, file.After, max(req.offset, binlog.FirstOffset)
 	}
 	return nil
+}
+
+func (req Request) placeByGTID(d *dump, h binlog.History) error {
+	for source, intervals := range req.gtids {
+		if last, ofDatabase := h.Last(source); !ofDatabase {
+			continue
+		} else if slices.ContainsFunc(intervals, func(i interval) bool { return i.end-1 > last }) {
+			return d.errParted()
+		}
+		d.has = append(d.has, intervals...)
+	}
+	if len(d.has) == 0 && len(req.gtids) > 0 {
+		return errFatal.New("The reader has GTIDs, but none of '%s', whose UUID is %s; begin from a dump", d.sub.Database.Name, h.Current().UUID())
+	}
+	slices.SortFunc(d.has, func(a, b interval) int { return cmp.Compare(a.first, b.first) })
+	for ; len(d.has) > 0 && d.has[0].first <= d.sub.After+1; d.has = d.has[1:] {
+		d.sub.After = max(d.sub.After, d.has[0].end-1)
+	}
+	return nil
+}
+
+func (d *dump) errParted() error {
+	return errFatal.New("The reader has commits of '%s' that this store may lack, since it was adopted from an earlier copy; begin again from a dump", d.sub.Database.Name)
 }

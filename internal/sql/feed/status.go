@@ -45,13 +45,14 @@ func (s Status) Variable(ctx *sql.Context, name string) (any, error) {
 		return nil, err
 	case name == "gtid_executed", name == "gtid_purged":
 		file, _, err := s.File(ctx, name == "gtid_purged")
-		return file.Source.GTIDs(file.After), err
+		return file.GTIDs(), err
 	}
 	entry, err := s.Catalog.Find(ctx, database)
-	if name == "server_id" {
+	if name == "server_id" || err != nil {
 		return binlog.Source(entry.ID).ServerID(), err
 	}
-	return binlog.Source(entry.ID).UUID(), err
+	h, err := s.history(ctx, entry.ID)
+	return h.Current().UUID(), err
 }
 
 // File returns the file that begins after the snapshot of the session's transaction or, if it has none, after the
@@ -68,10 +69,10 @@ func (s Status) File(ctx *sql.Context, first bool) (_ binlog.File, ok bool, _ er
 		return binlog.File{}, false, sqlerr.NoBinaryLog.New("The feed of '%s' is off; turn it on with varve feed", name)
 	}
 	db := d.Manager().DB()
-	file := binlog.File{Source: binlog.Source(db.ID()), After: last}
-	if first {
-		file.After, err = earliest(ctx, db, f, max(s.oldest(db), s.heldSince(s.Principal(), name)))
-		file.After = min(file.After, last)
+	h, err := s.history(ctx, db.ID())
+	after := last
+	if first && err == nil {
+		after, err = earliest(ctx, db, f, max(s.oldest(db), s.heldSince(s.Principal(), name)))
 	}
-	return file, true, err
+	return h.File(min(after, last)), true, err
 }

@@ -35,7 +35,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
 		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VSYS": p.fallbackSlot, "VNUM": p.reservation, "VBAK": p.backupLink,
-		"VHOB": p.heatMap, "VBUN": p.bundle, "VDIG": p.digest, "VADR": p.addresses,
+		"VHOB": p.heatMap, "VBUN": p.bundle, "VDIG": p.digest, "VADR": p.addresses, "VFRK": p.fork,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
@@ -62,6 +62,14 @@ func (p printer) addresses(object []byte) error {
 	record, err := address.Decode(object)
 	for _, at := range record.Addresses {
 		p.line("the store may be served at %q", at)
+	}
+	return err
+}
+
+func (p printer) fork(object []byte) error {
+	fork, err := address.DecodeFork(object)
+	for id, shared := range fork.Shared {
+		p.line("database %v had commit %d when the store was adopted", id, shared)
 	}
 	return err
 }
