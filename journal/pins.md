@@ -16,7 +16,7 @@ of every copy, through crashes at any step, and a manifest should stay a few KB.
   a zombie cannot add one, and what a zombie's collector has declared dead no later pin can name.
 
 A pin is a checkpoint number, a later number that bounds the blobs, and for a branch a range of commits:
-about 90 bytes of JSON. There may be 256.
+about 90 bytes of JSON.
 
 Releasing is the safe direction, so it can be lazy. A copy is entered in the system database, as an
 unfinished tombstone, *before* it is pinned. The source's collector reads its pins, then reads the system
@@ -58,6 +58,23 @@ what that no longer lists is never needed again. A stale or failed read only kee
   treats its inherited packs as one, and empties them when they are under a third of its live pages.
 
 What remains: a copy that keeps one inherited image holds all that its source had then, even those that both have deleted.
+
+## Folding
+There could be 256 pins. So 256 branches, even dropped ones, took away `varve restore` for 14 days, and a template could have no 257th tenant.
+
+| option | why not |
+|---|---|
+| Reserve some of the pins for restores | Enough restores would block the next. |
+| List all the copies of a checkpoint in one pin | Each branch writes a manifest, which is kept for ever. At 35 bytes for each ID, 5,000 tenants would write 440 MB (computed). |
+| Record each copy's pin in the system database | The pin is chosen after the copy is entered there, and a release could race with a new copy that joins the pin. |
+| One pin for a range of checkpoints | It would hold objects that have been deleted already, so what one manifest declares dead would no longer stay dead. |
+| **Fold the pins on each checkpoint into one, which points to the manifest that lists them** | Chosen. Manifests are never deleted, so there is no new kind of object to collect or check. |
+
+A folded pin is released, or narrowed, when all its copies allow that. The collector stops at the first copy that does not, so a round usually reads one more manifest for it.
+It has a new random ID, so a release that was planned before the fold misses it. A restore is never refused: each one from a checkpoint that is not yet pinned adds 90 bytes to the manifest.
+That part needs no cluster version, since 0.4.0 reads any number of pins. The simulation of seasons folds at two pins.
+
+What remains: a busy database can still be branched at only 256 checkpoints in a retention period. We did not build the copying of a small source, which folding makes needless for templates.
 
 ## What went wrong
 - The next checkpoint need not include what is already archived, since it may have been frozen earlier. A pin

@@ -42,14 +42,18 @@ func (d *DB) Branch(ctx context.Context, id base.DatabaseID) (base.Commit, error
 	if err := d.Stuck(); err != nil {
 		return base.Commit{}, err // the branch would be stuck too, and hold as much memory again
 	}
-	m, err := d.pin(ctx, id, func(m *manifest.Manifest) manifest.Hold {
+	m, err := d.pin(ctx, id, func(m *manifest.Manifest) (manifest.Hold, bool) {
+		hasRoom := len(m.Pins) < manifest.MaxPins || d.foldsPins() && len(m.PinsOn(m.Checkpoint.Number)) > 0
 		return manifest.Hold{
 			Checkpoint: m.Checkpoint.Number, Through: history.Covering(m),
 			After: m.Checkpoint.Commit.Seq, Last: m.Archived.Seq,
-		}
+		}, hasRoom
 	})
 	if err != nil {
 		return base.Commit{}, err
+	} else if m == nil {
+		return base.Commit{}, fmt.Errorf("%w: a database cannot be branched while its copies pin %d of its checkpoints (before varve upgrade, while "+
+			"it has so many copies), counting dropped ones until their retention ends; it can still be restored", base.ErrTooLarge, manifest.MaxPins)
 	}
 	first := d.firstOfCopy(id)
 	first.Checkpoint, first.Archives, first.Archived, first.Horizon = m.Checkpoint, m.Archives, m.Archived, m.Archived.Time
@@ -71,7 +75,7 @@ func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp,
 			return err
 		}
 		defer release()
-		if _, err := d.pin(ctx, id, func(*manifest.Manifest) manifest.Hold { return route.Keeps }); err != nil {
+		if _, err := d.pin(ctx, id, func(*manifest.Manifest) (manifest.Hold, bool) { return route.Keeps, true }); err != nil {
 			return err
 		}
 		first.Checkpoint, err = d.env.replayInto(ctx, d.log, d.replaySizes(), first, newID, route, progress)
@@ -142,9 +146,9 @@ func (d *DB) firstOfCopy(id base.DatabaseID) manifest.Manifest {
 	return manifest.Manifest{Lineage: layout.Lineage{DB: id, Ancestors: ancestors}, Epoch: d.epoch + 1}
 }
 
-// pin creates a manifest that archives all that is durable and keeps a hold for
-// another database, in place of any that it had, and returns it.
-func (d *DB) pin(ctx context.Context, id base.DatabaseID, hold func(*manifest.Manifest) manifest.Hold) (*manifest.Manifest, error) {
+// pin creates a manifest that archives all that is durable and keeps a hold for another database, in place
+// of any that it had. It returns that manifest, or nil if admit has refused the hold.
+func (d *DB) pin(ctx context.Context, id base.DatabaseID, admit func(*manifest.Manifest) (_ manifest.Hold, ok bool)) (*manifest.Manifest, error) {
 	if d.Fetching() != nil {
 		return nil, ErrRecovering
 	}
@@ -152,17 +156,18 @@ func (d *DB) pin(ctx context.Context, id base.DatabaseID, hold func(*manifest.Ma
 	err := d.detach(ctx, func() error {
 		return d.archiver.merge(func(m *manifest.Manifest) {
 			m.Pins = slices.DeleteFunc(m.Pins, func(p manifest.Pin) bool { return p.For == id })
-			if len(m.Pins) < manifest.MaxPins {
-				m.Pins, pinned = append(m.Pins, manifest.Pin{For: id, Hold: hold(m)}), m
+			if len(m.Pins) >= d.opts.FoldPinsAt && d.foldsPins() {
+				m.FoldPins()
+			}
+			if hold, ok := admit(m); ok {
+				m.Pins, pinned = append(m.Pins, manifest.Pin{For: id, Hold: hold}), m
 			}
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	if pinned == nil {
-		return nil, fmt.Errorf("%w: a database may have %d branches and restored copies, "+
-			"counting dropped ones until their retention ends", base.ErrTooLarge, manifest.MaxPins)
-	}
 	return pinned, nil
 }
+
+func (d *DB) foldsPins() bool { return d.Active(clusterversion.Release050) }

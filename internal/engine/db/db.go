@@ -55,6 +55,8 @@ type Options struct {
 	Sizes           checkpoint.Sizes
 	// HeatEvery is the least time between heat maps.
 	HeatEvery time.Duration
+	// FoldPinsAt is how many pins a manifest has before they are folded. Simulations lower it.
+	FoldPinsAt int
 }
 
 // complete fills in the defaults, and checks the rest.
@@ -66,6 +68,7 @@ func (o *Options) complete(env *Env) error {
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, min(64<<20, env.MemtableBytes/8))
 	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, time.Minute)
 	o.HeatEvery = cmp.Or(o.HeatEvery, time.Minute)
+	o.FoldPinsAt = cmp.Or(o.FoldPinsAt, manifest.MaxPins)
 	switch {
 	case o.Lease < 0 || o.Lease > manifest.MaxLease:
 		return fmt.Errorf("lease %v is not between 0 and %v", o.Lease, manifest.MaxLease)

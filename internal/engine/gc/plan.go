@@ -108,7 +108,7 @@ func (c *Collector) plan(ctx context.Context, t history.Timeline, at moment, p P
 	expired := t.Expired
 	w.maintenance.Horizon, w.maintenance.Believed, t = at.horizon, at.now, t.From(at.horizon)
 	t.Expired = expired
-	if w.maintenance.Unpin, err = p.gone(ctx, t.Manifest); err != nil {
+	if w.maintenance.Unpin, err = c.gone(ctx, t.Manifest, p); err != nil {
 		return w, err
 	}
 	if w.maintenance.Prune.Checkpoints, err = t.Thin(ctx, at.now, p.Retention); err != nil {
@@ -135,7 +135,7 @@ func (c *Collector) scanAccounts(ctx context.Context, t history.Timeline, at mom
 	if c.restingSince != 0 && now.Sub(c.restingSince) < p.Retention/LooksPerRetention/2 {
 		return nil
 	}
-	c.narrow(ctx, t.Manifest, &w.maintenance)
+	c.narrow(ctx, t.Manifest, p, &w.maintenance)
 	w.sparse, err = sparsePacks(ctx, t, at.now, p.Retention)
 	if err == nil && len(w.sparse)+len(w.maintenance.Unpin)+len(w.maintenance.Narrow) == 0 {
 		c.restingSince = now

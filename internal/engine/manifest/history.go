@@ -72,12 +72,6 @@ func Onward(c ledger.Checkpoint) Hold {
 	return Hold{Checkpoint: c.Number, Through: math.MaxUint64, After: c.Commit.Seq, Last: math.MaxUint64}
 }
 
-// Pin is the hold of a database that was branched or restored from this one.
-type Pin struct {
-	For base.DatabaseID `json:"for"`
-	Hold
-}
-
 // JobHold keeps a checkpoint, and all the log after it, for a job that may outlive its writer.
 // It has the checkpoint's roots, since history may thin the checkpoint away meanwhile.
 type JobHold struct {
@@ -95,6 +89,3 @@ func (h History) JobHolds() (holds []Hold) {
 
 // MaxJobs keeps the jobs' holds under about 20 KB.
 const MaxJobs = 32
-
-// MaxPins keeps a manifest under about 25 KB.
-const MaxPins = 256

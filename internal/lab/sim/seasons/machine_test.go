@@ -82,6 +82,7 @@ func (w *world) boot() *machine {
 	}
 	cfg := hosting.Config{Env: m.env, IdleAfter: oneOf(dice, 0, 5*time.Minute), Options: db.Options{
 		Window: 4, MergeEvery: oneOf(dice, time.Second, 10*time.Second), CheckpointBytes: oneOf[int64](dice, 16<<10, 0),
+		FoldPinsAt: 2,
 		Sizes: checkpoint.Sizes{
 			Shape:     btree.Shape{LeafBytes: oneOf(dice, 256, 1024), InteriorBytes: oneOf(dice, 256, 0)},
 			PackBytes: oneOf(dice, 1<<10, 4<<10), ReleasePages: oneOf(dice, 4, 0),

@@ -154,7 +154,7 @@ func (w *Workload) Run(ctx context.Context, finish <-chan struct{}) {
 			b.repeat(node, 25*time.Millisecond<<i, (*client).readNewest)
 		}
 	}
-	// A database can have 256 copies, and a dropped one counts until its retention ends.
+	// A database's branches can pin 256 checkpoints, and a dropped one counts until its retention ends.
 	b.repeat(-1, max(5*time.Second, w.Duration/150), (*client).copyDatabase)
 	b.repeat(-1, 10*time.Second, (*client).readAsOf)
 	b.repeat(-1, 15*time.Second, (*client).buildIndex)
