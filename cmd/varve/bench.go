@@ -39,6 +39,20 @@ times a second, and the excess is refused. Bound the retries with --tries, or li
 --sale or --hot-rows. What is turned away is reported apart, and counts in no rate and no wait.
 "Cooler sales" are those of all but the 23 most popular photos.
 
+These vary a mix, so that a server is not judged by one shape of transaction. The waits of each are
+among those of "transactions", and are also reported apart. Only sales with an image are left out.
+  --images         sales that insert an image
+  --plain-reads    sales that read their buyer and another photo, with no lock, while they hold their own
+  --batches        transactions that add a like to ten photos in one UPDATE
+  --other-writers  transactions that want the same popular photos in other ways, chosen from --writers:
+    like        add one to the photo's likes, and set a time
+    autocommit  do so outside a transaction
+    load        read the whole photo with no lock, as an ORM does, and then like it
+    lock        lock the photo as a sale does, and then like it
+    decline     lock it so, and leave it as it is
+    count       a sale that adds one to the counter, and then reads it
+    rollback    a sale that is rolled back, and made again
+
 Requests arrive at random whether or not the server keeps up, and each wait counts from when the
 request was due, retries included. Each run makes its own databases from a new seed, checks every
 answer, balances the books at the end, and drops what it made.
@@ -64,6 +78,7 @@ The password is taken from VARVE_ROOT_PASSWORD.`,
 		Example: `  varve bench --sale call --server 127.0.0.1:3306 --metrics 127.0.0.1:8306
   varve bench --tries 3
   varve bench --hot-rows pipelined --distance 1ms --tls
+  varve bench --hot-rows pipelined --other-writers 0.05 --plain-reads 0.05 --batches 0.002
   varve bench --workload sales --images 0.01 --json
   varve bench --archive-rows 10000000 --cold 0.05
   varve bench --rate 0 --connections 8000
@@ -136,6 +151,10 @@ func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
 	flags.Var((*byteSize)(&cfg.ImageMin), "image-min", "smallest image")
 	flags.Var((*byteSize)(&cfg.ImageMax), "image-max", "largest image; each doubling of size in between is equally likely")
 	flags.Float64Var(&cfg.ColdShare, "cold", 0, "`share` of transactions that read any row of the archive after updating the photo")
+	flags.Float64Var(&cfg.PlainReads, "plain-reads", 0, "`share` of a mix's sales that also read two rows without locking them")
+	flags.Float64Var(&cfg.Batches, "batches", 0, "`share` of a mix's transactions that update ten photos at once")
+	flags.Float64Var(&cfg.OtherWriters, "other-writers", 0, "`share` of a mix's transactions that write or lock a photo in other ways than a sale")
+	flags.StringSliceVar(&cfg.Writers, "writers", cfg.Writers, "`kinds` of those, which are equally likely")
 	flags.Float64Var(&cfg.FloodRate, "flood", cfg.FloodRate, "sales a second of the flooded row, on top of --rate")
 	flags.DurationVar(&cfg.FloodHold, "flood-hold", cfg.FloodHold, "how long each of those works while it has the row locked")
 

@@ -83,6 +83,7 @@ type Config struct {
 	Tries int
 	// FullText has a mix index the words of the address, a dozen, all of which each edit replaces.
 	FullText bool
+	Variety
 
 	Workload           Workload
 	Rate               float64 // a second, over all databases; zero is a closed loop
@@ -115,7 +116,7 @@ func Default(workload Workload) Config {
 		Databases: 1, Photos: 1_000_000, Accounts: 100_000, PhotoGap: 1,
 		Workload: workload, Rate: 5000, ReadRate: 1000, Warmup: 5 * time.Second, Duration: 30 * time.Second, Drain: 10 * time.Second,
 		ImageMin: 100_000, ImageMax: 8_000_000, Interval: 5 * time.Second,
-		Sale: Interactive, FloodRate: 400, FloodHold: 5 * time.Millisecond,
+		Sale: Interactive, Variety: Variety{Writers: allWriters}, FloodRate: 400, FloodHold: 5 * time.Millisecond,
 	}
 	if workload.isMix() {
 		cfg.ReadRate, cfg.ImageShare = 5000, 0.002
@@ -145,7 +146,7 @@ func (c Config) Validate() error {
 	case c.ArchiveRows == 0 && (c.ColdShare > 0 && c.GeneratedPhotos == 0 || c.Workload == Scans):
 		return errors.New("cold reads and scans need an archive: give it some rows")
 	}
-	return errors.Join(c.validateSales(), c.validateGenerated())
+	return errors.Join(c.validateSales(), c.validateVariety(), c.validateGenerated())
 }
 
 func (c Config) validateSales() error {

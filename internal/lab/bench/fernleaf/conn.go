@@ -77,12 +77,14 @@ func (c *conn) query(query string, args ...any) (*sql.Rows, error) {
 }
 
 // changeOne runs a statement that must change exactly one row.
-func (c *conn) changeOne(query string, args ...any) error {
+func (c *conn) changeOne(query string, args ...any) error { return c.change(1, query, args...) }
+
+func (c *conn) change(rows int, query string, args ...any) error {
 	result, err := c.exec(query, args...)
 	if err != nil {
 		return err
 	}
-	if n, _ := result.RowsAffected(); n != 1 {
+	if n, _ := result.RowsAffected(); n != int64(rows) {
 		return wrong("%q changed %d rows", query, n)
 	}
 	return nil

@@ -50,6 +50,7 @@ type driver struct {
 	plainOrCold                       load.Waits // only if there are cold reads
 	quiet                             load.Waits // those of plain that were in the quieter half of the databases
 	edit, cooler                      load.Waits // those of plain that were edits, and sales of other than the hottestPhotos
+	batch, otherWriter, plainReader   load.Waits // those of plain that a Variety has changed
 	recent                            load.Waits // of the workload's main kind, since the last tick
 	unsent                            atomic.Int64
 }
@@ -93,6 +94,7 @@ func (r *run) drive(ctx context.Context) (*Traffic, error) {
 	traffic.PlainOrCold, traffic.Quiet = take(&d.plainOrCold), take(&d.quiet)
 	traffic.Flooded, traffic.ReadWaits = take(&d.flooded), take(&d.read)
 	traffic.Edits, traffic.Cooler = take(&d.edit), take(&d.cooler)
+	traffic.Batches, traffic.OtherWriters, traffic.PlainReaders = take(&d.batch), take(&d.otherWriter), take(&d.plainReader)
 	if r.distance != nil {
 		traffic.DistanceMs = milliseconds(r.distance.Mean())
 	}

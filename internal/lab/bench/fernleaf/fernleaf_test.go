@@ -58,6 +58,9 @@ func TestWorkloads(t *testing.T) {
 		{func(c *Config) { c.Workload, c.Sale, c.ImageShare = Mix, OneCall, 0.1 }, "cooler sales"},
 		{func(c *Config) { c.Workload, c.Sale, c.Text = OneRow, OneCall, true }, "edits  "},
 		{func(c *Config) { c.Workload, c.Sale, c.ImageShare, c.Tries = Mix, OnePacket, 0.1, 3 }, "turned away"},
+		{func(c *Config) { c.Workload, c.PlainReads = Mix, 1 }, "plain readers"},
+		{func(c *Config) { c.Workload, c.Batches = Mix, 0.9 }, "batches  "},
+		{func(c *Config) { c.Workload, c.OtherWriters, c.HotRows = OneRow, 0.9, "pipelined" }, "other writers"},
 		{func(c *Config) { c.Workload = Stock }, "books balance"},
 		{func(c *Config) { c.Workload = PointReads }, "point reads"},
 		{func(c *Config) { c.Workload, c.ArchiveRows = Scans, 2001 }, "table scan"},
@@ -115,8 +118,13 @@ func TestAuditOfTheMixFindsEveryKindOfCorruption(t *testing.T) {
 		"UPDATE customers SET address = '' WHERE id = 3",
 		"INSERT INTO revisions VALUES (1000000, 20, 1)",
 		"DELETE FROM revisions LIMIT 1",
+		"UPDATE photos SET likes = likes + 1 WHERE id = 7",
+		"INSERT INTO visits VALUES (1, 0) ON DUPLICATE KEY UPDATE customer = 0",
 	} {
 		cfg, db := small(t)
+		if strings.Contains(corruption, "likes") || strings.Contains(corruption, "visits") {
+			cfg.OtherWriters = 0.5
+		}
 		cfg.Workload, cfg.Rate, cfg.Duration = Mix, 5000, 10*time.Millisecond
 		cfg.OnPhase = func(phase string) {
 			if phase == Auditing {

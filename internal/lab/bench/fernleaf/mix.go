@@ -43,9 +43,15 @@ type transaction struct {
 	updatesFirst              bool   // it counts the sale and then reads, instead of locking first
 	image                     []byte // or nil
 	archiveID                 int64  // or zero
+
+	// These are for a Variety.
+	writer    Writer  // or empty
+	relatedID int64   // a photo that a sale reads plainly, or zero
+	liked     []int64 // the photos whose likes it adds to
 }
 
-func (t transaction) isSale() bool { return t.photoID != 0 }
+func (t transaction) isSale() bool { return t.photoID != 0 && !t.isVisit() }
+func (t transaction) isEdit() bool { return t.photoID == 0 && !t.isVisit() }
 
 func (w *world) transaction(number int64) transaction {
 	random := w.random(saleStream, number)
@@ -64,6 +70,9 @@ func (w *world) transaction(number int64) transaction {
 		t.photoID = 0
 	case w.Workload == OneRow:
 		t.photoID, t.featured, t.updatesFirst = featuredPhoto, true, random.IntN(2) == 0
+	}
+	if t.image == nil && t.archiveID == 0 {
+		w.vary(&t, random)
 	}
 	return t
 }
@@ -94,7 +103,13 @@ func (r *run) prepareMix(ctx context.Context) error {
 	if r.Sale == OneCall {
 		schema = append([]string{dropSell, createSell}, schema...)
 	}
-	err := r.forEachTenant(ctx, func(ctx context.Context, t *tenant) error { return r.execute(ctx, t.pool, schema...) })
+	err := r.forEachTenant(ctx, func(ctx context.Context, t *tenant) error {
+		if err := r.execute(ctx, t.pool, schema...); err != nil || !r.hasVisits() {
+			return err
+		}
+		t.likes = make([]counter, r.Photos+1)
+		return r.retry(ctx, t.pool, r.prepareVisits)
+	})
 	if err != nil {
 		return err
 	}

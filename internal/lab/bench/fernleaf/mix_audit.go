@@ -2,7 +2,7 @@ package fernleaf
 
 // mixAudit lists the checks that balance the books of a mix.
 func (r *run) mixAudit() []auditStep {
-	return []auditStep{
+	steps := []auditStep{
 		r.photoAudit(),
 		{"editions", r.Photos, auditRows, r.auditEditions},
 		{"accounts", r.Accounts, auditRows, r.auditAccounts},
@@ -12,6 +12,10 @@ func (r *run) mixAudit() []auditStep {
 		{"revisions", r.sales.Load(), auditRows, r.auditRevisions},
 		{"images", r.sales.Load(), r.imageBatch(), r.auditImages},
 	}
+	if r.hasVisits() {
+		steps = append(steps, auditStep{"likes", r.Photos, auditRows, r.auditLikes}, auditStep{"visits", r.sales.Load(), auditRows, r.auditVisits})
+	}
+	return steps
 }
 
 // committed returns a transaction, and whether its rows must be in this database.
@@ -87,15 +91,20 @@ func (r *run) auditOrders(c *conn, t *tenant, first, last int64) error {
 }
 
 func (r *run) auditRevisions(c *conn, t *tenant, first, last int64) error {
+	return r.auditCustomersOf("revisions", transaction.isEdit, c, t, first, last)
+}
+
+// auditCustomersOf checks a table in which each wanted transaction has a row that names its customer.
+func (r *run) auditCustomersOf(table string, wanted func(transaction) bool, c *conn, t *tenant, first, last int64) error {
 	var customer int64
 	here := func(id int64) bool {
 		tx, committed := r.committed(t, id)
-		return committed && !tx.isSale()
+		return committed && wanted(tx)
 	}
-	const query = "SELECT id, customer FROM revisions WHERE id BETWEEN ? AND ? ORDER BY id"
+	query := "SELECT id, customer FROM " + table + " WHERE id BETWEEN ? AND ? ORDER BY id"
 	return expectRows(c, query, first, last, here, []any{&customer}, func(id int64) error {
 		if customer != r.transaction(id).customer {
-			return wrong("revision %d is of customer %d, who was not the one edited", id, customer)
+			return wrong("row %d of %s names customer %d, who was not the transaction's", id, table, customer)
 		}
 		return nil
 	})

@@ -41,9 +41,16 @@ func (d *driver) sendTransaction(ctx context.Context, due time.Time) error {
 
 // recordKind counts a plain transaction's wait among those of its kind.
 func (d *driver) recordKind(tx transaction, due time.Time) {
-	if !tx.isSale() {
+	switch {
+	case tx.writer == batch:
+		d.record(&d.batch, due)
+	case tx.writer != "":
+		d.record(&d.otherWriter, due)
+	case tx.isEdit():
 		d.record(&d.edit, due)
-	} else if !tx.featured && !d.hottest[tx.photoID] {
+	case tx.relatedID != 0:
+		d.record(&d.plainReader, due)
+	case !tx.featured && !d.hottest[tx.photoID]:
 		d.record(&d.cooler, due)
 	}
 	if d.tenants[tx.database].quiet {

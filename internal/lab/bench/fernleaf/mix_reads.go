@@ -81,7 +81,7 @@ func (r *run) viewOrders(c *conn, t *tenant, photoID int64) error {
 		if seen == 0 {
 			latest = edition
 		}
-		if tx := r.transaction(id); edition != latest-seen || tx.photoID != photoID || tx.customer != buyer {
+		if tx := r.transaction(id); edition != latest-seen || !tx.isSale() || tx.photoID != photoID || tx.customer != buyer {
 			return wrong("photo %d shows order %d of buyer %d as edition %d, where %d was due", photoID, id, buyer, edition, latest-seen)
 		}
 		seen++

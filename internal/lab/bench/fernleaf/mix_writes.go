@@ -31,13 +31,17 @@ var errStaleObject = errors.New("the customer has changed since it was read")
 // errUnsent or errTurnedAway if it never will.
 func (r *run) transact(ctx context.Context, tx transaction, req *request) error {
 	t := r.tenants[tx.database]
-	count, statements := &t.customers[tx.customer].edits, r.editCustomer
+	count, statements := new(counter), r.editCustomer
 	if tx.isSale() {
 		count, statements = &t.counts[tx.photoID], r.placeOrder
+	} else if tx.isEdit() {
+		count = &t.customers[tx.customer].edits
 	}
 	count.begun.Add(1)
 	err := r.serve(ctx, t.pool, req, func(c *conn) error {
-		if tx.isSale() && r.Sale != Interactive {
+		if tx.isVisit() {
+			return r.visit(c, t, tx, &req.inDoubt)
+		} else if tx.isSale() && r.Sale != Interactive {
 			return r.sellWhole(c, t, tx, &req.inDoubt)
 		}
 		return r.commitOnce(c, &req.inDoubt, func() error { return statements(c, t, tx) })
@@ -60,7 +64,15 @@ func (r *run) transact(ctx context.Context, tx transaction, req *request) error 
 // placeOrder sells the next numbered edition of a photo. The photo's row is held
 // from the first statement until COMMIT, five round trips later.
 func (r *run) placeOrder(c *conn, t *tenant, tx transaction) error {
+	if tx.writer == RepeatedSale {
+		if err := r.sellAndRollBack(c, t, tx); err != nil {
+			return err
+		}
+	}
 	p, edition, err := r.takeEdition(c, t, tx)
+	if err == nil && tx.relatedID != 0 {
+		err = r.readRelated(c, t, tx)
+	}
 	if err == nil {
 		err = c.changeOne(insertOrder, tx.number, tx.photoID, edition, tx.customer, p.price)
 	}
@@ -97,7 +109,7 @@ func (r *run) takeEdition(c *conn, t *tenant, tx transaction) (p photo, edition 
 }
 
 // updateThenRead counts a sale and reads the count back. The read must show this sale, and every one acknowledged
-// before the UPDATE. An UPDATE of a busy row may not hold its lock, so other sales can be acknowledged between
+// before the UPDATE. A pipelined UPDATE of a busy row may not hold its lock, so other sales can be acknowledged between
 // the two statements. The read may miss those, but then the transaction must not commit.
 func (r *run) updateThenRead(c *conn, t *tenant, id int64) (p photo, sold int64, err error) {
 	count := &t.counts[id]
@@ -109,7 +121,7 @@ func (r *run) updateThenRead(c *conn, t *tenant, id int64) (p photo, sold int64,
 	if err := c.get(selectCounter, r.photoKey(id), &p.owner, &p.price, &p.title, &sold); err != nil {
 		return p, 0, err
 	}
-	if err := count.check("sales of photo", id, beforeUpdate+1, sold); err != nil {
+	if err := count.check("sales of photo", id, beforeUpdate+1, sold); err != nil && (sold <= beforeUpdate || r.OtherWriters == 0) { // see readCounter
 		return p, 0, err
 	}
 	c.wrongIfCommitted = count.check("sales, in a transaction that committed, of photo", id, beforeRead+1, sold)

@@ -46,17 +46,20 @@ type Traffic struct {
 
 	DistanceMs float64 `json:"distance_ms,omitzero"` // the mean that was in fact added to a round trip
 
-	Plain       Waits  `json:"sales,omitzero"` // transactions with no image, no cold read and no flooded row
-	Edits       Waits  `json:"edits,omitzero"`
-	Cooler      Waits  `json:"sales_of_cooler_rows,omitzero"` // all but the hottestPhotos
-	Images      Waits  `json:"sales_with_image,omitzero"`
-	Cold        Waits  `json:"sales_with_cold_read,omitzero"`
-	PlainOrCold Waits  `json:"sales_cold_or_not,omitzero"`
-	Quiet       Waits  `json:"sales_in_quieter_half,omitzero"` // of the databases
-	Flooded     Waits  `json:"sales_of_flooded_row,omitzero"`
-	ReadWaits   Waits  `json:"point_reads,omitzero"`
-	Cost        *Cost  `json:"cost,omitzero"`
-	Timeline    []Tick `json:"timeline"`
+	Plain        Waits  `json:"sales,omitzero"` // transactions with no image, no cold read and no flooded row
+	Edits        Waits  `json:"edits,omitzero"`
+	Cooler       Waits  `json:"sales_of_cooler_rows,omitzero"` // all but the hottestPhotos
+	PlainReaders Waits  `json:"sales_with_plain_reads,omitzero"`
+	Batches      Waits  `json:"batches,omitzero"`
+	OtherWriters Waits  `json:"other_writers,omitzero"`
+	Images       Waits  `json:"sales_with_image,omitzero"`
+	Cold         Waits  `json:"sales_with_cold_read,omitzero"`
+	PlainOrCold  Waits  `json:"sales_cold_or_not,omitzero"`
+	Quiet        Waits  `json:"sales_in_quieter_half,omitzero"` // of the databases
+	Flooded      Waits  `json:"sales_of_flooded_row,omitzero"`
+	ReadWaits    Waits  `json:"point_reads,omitzero"`
+	Cost         *Cost  `json:"cost,omitzero"`
+	Timeline     []Tick `json:"timeline"`
 }
 
 // Waits are counted from when a request was due, and include its retries.
@@ -132,6 +135,9 @@ func (t *Traffic) printWaits(out io.Writer, workload Workload) {
 	t.Plain.print(out, plain)
 	t.Edits.print(out, "edits")
 	t.Cooler.print(out, "cooler sales")
+	t.PlainReaders.print(out, "plain readers")
+	t.Batches.print(out, "batches")
+	t.OtherWriters.print(out, "other writers")
 	t.Quiet.print(out, "quieter half")
 	t.Flooded.print(out, "flooded row")
 	t.Images.print(out, "with image")

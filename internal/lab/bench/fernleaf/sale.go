@@ -1,6 +1,7 @@
 package fernleaf
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -26,6 +27,9 @@ type tenant struct {
 	counts    []counter // of each photo's sales, by id
 	revenue   []atomic.Int64
 	customers []customerBooks
+
+	likes         []counter    // of each photo, if the mix has visits
+	doubtfulLikes atomic.Int64 // outside transactions, whose outcomes are unknown
 }
 
 // counter bounds a count that the server keeps: acknowledged <= count <= begun.
@@ -137,10 +141,12 @@ func (r *run) readCounter(c *conn, t *tenant, query string, id int64) (p photo, 
 	if err := c.get(query, r.photoKey(id), &p.owner, &p.price, &p.title, &sold); err != nil {
 		return p, 0, err
 	}
-	if err := t.counts[id].check("sales of photo", id, least, sold); err != nil {
-		return p, 0, err
+	err = t.counts[id].check("sales of photo", id, least, sold)
+	if err != nil && sold > least && query == lockPhoto && r.OtherWriters > 0 {
+		// A pipelining server may have predicted a sale by a transaction that has only locked the photo.
+		c.wrongIfCommitted, err = err, nil
 	}
-	return p, sold, r.checkPhoto(id, p)
+	return p, sold, cmp.Or(err, r.checkPhoto(id, p))
 }
 
 func (r *run) checkPhoto(id int64, got photo) error {
