@@ -43,6 +43,18 @@ func (tx *txnManager) validateError(ctx context.Context, err error) error {
 	return err
 }
 
+// disclose comes before a statement that writes gives its client a value, or leaves one in the session: see txn.Txn.Disclose.
+func (tx *txnManager) disclose(ctx context.Context) error {
+	if tx.main == nil {
+		return nil
+	}
+	err := tx.main.Disclose(ctx)
+	if sqlerr.EndsTransaction(err) {
+		return tx.run.fail(err)
+	}
+	return err
+}
+
 // unanswerable returns the error for a statement that has run but cannot be answered.
 // Its effects are in the transaction, so that must end.
 func (tx *txnManager) unanswerable(err error) error {

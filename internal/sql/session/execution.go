@@ -91,6 +91,9 @@ func (e *execution) leave(caller frame) {
 // midStatement reports whether a transaction that begins or ends now does so inside a CALL or a SET.
 func (f *frame) midStatement() bool { return f.phase != enlisting }
 
+// writes reports whether the frame is a statement that writes, or a routine that one has set off.
+func (f *frame) writes() bool { return f.forWrite || f.statement.Is(parse.Writes) }
+
 // usesRows reports whether a read of a database is one of its rows, and not only of its schema.
 func (f *frame) usesRows() bool { return f.phase == executing && !f.Has(rerun.ReadCatalog) }
 

@@ -80,6 +80,9 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output.Buffe
 		rows++
 		return out.AddResults(env, q.Results)
 	})
+	if err == nil && selects == nil && r.leavesValues(ast, env) {
+		err = r.tx.disclose(ctx)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -91,6 +94,13 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output.Buffe
 		out.AddOK(env.OK)
 	}
 	return nil
+}
+
+// leavesValues reports whether a write that has run may have put what it read in its reply's insert ID, or in a temporary table.
+func (r *queryRunner) leavesValues(ast sqlparser.Statement, env *expr.Env) bool {
+	insert, _ := ast.(*sqlparser.Insert)
+	gaveOwnID := insert != nil && insert.OnDup == nil && env.OK.InsertID != 0 && !r.run.Has(rerun.Drew)
+	return env.SetInsertID || gaveOwnID || r.tx.temporary.Wrote()
 }
 
 func (r *queryRunner) do(ctx *sql.Context, req *request) error {
@@ -106,11 +116,24 @@ func (r *queryRunner) execute(q *planner.Query, env *expr.Env, yield func() erro
 	if err := r.enter(q, env); err != nil {
 		return err
 	}
+	if _, writes := q.Root.(*plan.Write); q.CallsWriter || writes && len(q.Results) > 0 {
+		yield = r.disclosing(env.Ctx, yield)
+	}
 	err := q.Program.Run(env, yield)
 	if len(q.RowSources) > 0 { // or SHOW STATUS would count the rows that it lists
 		r.meter.work.RowsExamined += env.Examined
 	}
 	return err
+}
+
+// disclosing returns yield for the rows of a plan that writes, such as those of RETURNING.
+func (r *queryRunner) disclosing(ctx *sql.Context, yield func() error) func() error {
+	return func() error {
+		if err := r.tx.disclose(ctx); err != nil {
+			return err
+		}
+		return yield()
+	}
 }
 
 // enter makes the database whose rows a plan uses the transaction's main one.

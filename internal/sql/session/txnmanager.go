@@ -113,8 +113,7 @@ func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 // advise tells a transaction's scheduler about the running statement.
 func (tx *txnManager) advise(t *dbTxn) {
 	run := tx.run
-	writes := run.forWrite || run.statement.Is(parse.Writes)
-	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.UsedLocks|rerun.Unrepeatable) || tx.log.lost, Holding: tx.handover.hold.Urgency()})
+	t.Advise(txn.Statement{OnlyReads: !run.writes(), Final: run.Has(rerun.Irreversible|rerun.UsedLocks|rerun.Unrepeatable) || tx.log.lost, Holding: tx.handover.hold.Urgency()})
 }
 
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {

@@ -144,6 +144,11 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Ty
 	if err := s.vars.Afford(ctx, variable.User(name), expr.ValueBytes(v)); err != nil {
 		return err
 	}
+	if s.run.writes() {
+		if err := s.tx.disclose(ctx); err != nil {
+			return err
+		}
+	}
 	return s.assign(variable.User(name), variable.NewValue(v, t))
 }
 
