@@ -42,6 +42,14 @@ func (p *Process) dueBackups(id base.DatabaseID, now base.Timestamp) []string {
 	return p.system.Last().BackupsOf(id, now)
 }
 
+// wake is hosting.Config.Wake.
+func (p *Process) wake(ctx context.Context, id base.DatabaseID) error {
+	if !p.named.Load() {
+		return base.ErrClosed
+	}
+	return p.system.Wake(ctx, id)
+}
+
 // noteFollowing records whether a backup follows every database, so that one which it never reaches is seen to lag.
 // The record lasts as long as a pin, and is renewed as seldom.
 func (p *Process) noteFollowing(ctx context.Context, state *system.State, store, mode string) error {

@@ -285,7 +285,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	if err := p.awaitStore(ctx, env); err != nil {
 		return err
 	}
-	nodeCfg := hosting.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter}
+	nodeCfg := hosting.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter, Wake: p.wake}
 	if len(cfg.Cluster.Etcd.Endpoints) == 0 {
 		if err := p.checkAddress(ctx, false, nil); err != nil {
 			return err

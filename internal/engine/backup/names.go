@@ -237,7 +237,7 @@ func Outdated(name string, given base.DatabaseID) string {
 }
 
 func errOutside(at base.Timestamp, found ...holder) error {
-	return fmt.Errorf("%w: %v is outside the periods that it holds, which are %s", ErrRefused, at, describe(found))
+	return fmt.Errorf("%w: %v is %w, which are %s", ErrRefused, at, ErrOutside, describe(found))
 }
 
 func describe(found []holder) string {

@@ -29,6 +29,9 @@ const (
 // ErrRefused is a request that the backup cannot meet, however often it is made.
 var ErrRefused = errors.New("the backup cannot be used")
 
+// ErrOutside comes with ErrRefused, for a time that the backup does not reach.
+var ErrOutside = errors.New("outside the periods that it holds")
+
 // Last returns the last manifest of a database's backup. If there is none, its Latest is nil.
 func (s *Store) Last(ctx context.Context, id base.DatabaseID, look Look) (*Manifest, error) {
 	return s.manifests(id).last(ctx, look, func(m *Manifest) { m.Retired = nil })

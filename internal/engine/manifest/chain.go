@@ -84,6 +84,22 @@ func Claim(ctx context.Context, store *objstore.Client, c clock.Clock, previous 
 	return nil, err
 }
 
+// MarkIdle creates the manifest after a released one, and sets only its IdleBefore. That proves that nobody has opened
+// the database since, or else it returns base.ErrFenced. It needs version.Release050.
+func MarkIdle(ctx context.Context, store *objstore.Client, c clock.Clock, released *Manifest) error {
+	if released.Purged {
+		return ErrPurged
+	}
+	next := released.clone()
+	next.Number++
+	next.IdleBefore = next.Archived.Seq + 1
+	winner, err := create(ctx, store, c, next)
+	if winner != nil {
+		return fencedBy(winner)
+	}
+	return err
+}
+
 // Current returns the last manifest that this owner created. Do not modify it.
 func (c *Chain) Current() *Manifest { return c.current.Load() }
 

@@ -68,6 +68,8 @@ type Manifest struct {
 	// Lost are the corrupt pages that restores should make anew. They are only advice. A list of keys would
 	// be easier to use, but manifests outlast the erasure of their database.
 	Lost []pack.Pointer `json:"lost,omitempty"`
+	// IdleBefore, unless it is zero, is a commit that nobody may make before telling the system database: see MarkIdle.
+	IdleBefore base.Seq `json:"idleBefore,omitempty"`
 	// Origin is nil unless the database is being recovered. It is replaced, and never modified.
 	Origin *Origin `json:"origin,omitempty"`
 

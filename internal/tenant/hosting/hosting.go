@@ -47,6 +47,8 @@ type Config struct {
 	Options db.Options
 	// Open, if it is not nil, takes the place of db.Open. It can ask other nodes first: see SetClaiming.
 	Open func(context.Context, base.DatabaseID) (*db.DB, error)
+	// Wake is system.Cache.Wake. A database that a backup has marked as idle does not open without it.
+	Wake func(context.Context, base.DatabaseID) error
 	// IdleAfter is how long a database stays open with no transaction, or up to
 	// twice that, and then until the collector has done with it. If it is zero, it
 	// stays open, as the system database always does.
@@ -295,7 +297,9 @@ func (d *database) releaseWhenIdle(after time.Duration) (stop func() bool) {
 func (n *Node) takeOver(released context.Context, id base.DatabaseID) (opened *db.DB, err error) {
 	ctx, cancel := db.WithOpenLimit(released, openLimit)
 	defer cancel()
-	opened, err = n.cfg.Open(ctx, id)
+	if opened, err = n.cfg.Open(ctx, id); err == nil {
+		err = n.wake(ctx, opened)
+	}
 	switch cause := context.Cause(ctx); {
 	case errors.Is(err, context.Canceled) && errors.Is(cause, context.DeadlineExceeded):
 		err = cause
@@ -303,6 +307,18 @@ func (n *Node) takeOver(released context.Context, id base.DatabaseID) (opened *d
 		err = base.ErrClosed
 	}
 	return opened, err
+}
+
+// wake comes before any use of a database. If one that was marked as idle has committed since, an earlier owner has woken it.
+func (n *Node) wake(ctx context.Context, opened *db.DB) error {
+	if opened.Manifest().IdleBefore != opened.Last().Seq+1 {
+		return nil
+	}
+	err := n.cfg.Wake(ctx, opened.ID())
+	if err != nil && n.closeCleanly(opened) != nil {
+		opened.Abort()
+	}
+	return err
 }
 
 func (n *Node) forget(id base.DatabaseID, d *database) {

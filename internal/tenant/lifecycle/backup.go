@@ -53,8 +53,8 @@ func (s *Manager) Backup(ctx context.Context, r BackupRequest) (backup.Result, e
 	}
 	if opened := s.Host.Opened(source.ID); opened != nil && r.Following { // which must not count as use, or it would never be idle
 		return update(opened.DB())
-	} else if m := s.backupOfClosed(ctx, store, source.ID, request); m != nil {
-		return backup.Result{Manifest: m}, nil
+	} else if m, stored := s.backupOfClosed(ctx, store, source.ID, request); m != nil {
+		return backup.Result{Manifest: m}, s.markIdle(ctx, store, stored)
 	}
 	d, err := s.open(ctx, source.ID)
 	if err != nil {
@@ -80,21 +80,21 @@ func (s *Manager) describeBackup(ctx context.Context, r BackupRequest) (source s
 	return source, request, err
 }
 
-// backupOfClosed returns the manifest of a following backup if it seems to lack nothing, and nobody has
+// backupOfClosed returns the manifests of a following backup and of its database, if the backup seems to lack nothing, and nobody has
 // the database open. It goes by hints, since the next round makes up for a wrong one.
-func (s *Manager) backupOfClosed(ctx context.Context, store *backup.Store, id base.DatabaseID, r backup.Request) *backup.Manifest {
+func (s *Manager) backupOfClosed(ctx context.Context, store *backup.Store, id base.DatabaseID, r backup.Request) (*backup.Manifest, *manifest.Manifest) {
 	if !r.Following {
-		return nil
+		return nil, nil
 	}
 	stored, err := manifest.Listed(ctx, s.Env.StoreFor(id), id)
 	if err != nil || !stored.Released() {
-		return nil
+		return nil, nil
 	}
 	m, err := store.Recent(ctx, id)
 	if err != nil || m.Latest == nil || m.Latest.Number > stored.Number || m.Latest.Archived != stored.Archived || !reflect.DeepEqual(m.Description, r.Description) {
-		return nil
+		return nil, nil
 	}
-	return m
+	return m, stored
 }
 
 // unexpired is a database whose cuts fail once its retention has ended after a drop. It is then emptied, by a commit that must reach no backup.

@@ -9,8 +9,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/backup"
-	"github.com/varvedb/varve/internal/engine/cache"
-	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -73,10 +71,7 @@ func (s *Manager) backedUpCluster(ctx context.Context, store *backup.Store, m *b
 	if err := CheckRecoverable(s.System.Last(), m.Format); err != nil {
 		return Cluster{}, err
 	}
-	state, err := readSystem(ctx, store.Backups, func(*cache.Cache) (db.Recovery, error) {
-		edition, err := store.Edition(ctx, m, at)
-		return db.Recovery{From: edition, At: at}, err
-	})
+	state, err := readBackedUpSystem(ctx, store, m, at)
 	if err != nil {
 		return Cluster{}, err
 	}

@@ -32,6 +32,8 @@ type rig struct {
 	beforeOpen atomic.Pointer[func()]
 	// afterRead, if it is set, runs once, when the system database has next been read.
 	afterRead atomic.Pointer[func()]
+	// cannotWake fails hosting.Config.Wake.
+	cannotWake atomic.Bool
 }
 
 type interloper struct {
@@ -75,12 +77,20 @@ func (h pausable) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, e
 }
 
 func newRig(t testing.TB, env *db.Env, opts db.Options, retention time.Duration) *rig {
-	r := &rig{t: t, ctx: t.Context(), node: hosting.New(hosting.Config{Env: env, Options: opts})}
+	r := &rig{t: t, ctx: t.Context()}
+	r.node = hosting.New(hosting.Config{Env: env, Options: opts, Wake: r.wake})
 	r.must(r.node.Create(r.ctx, base.SystemDatabase))
 	names := system.NewCache(interruptible{system.Local{Opener: r.node}, r}, env.Clock)
 	r.Manager = lifecycle.Start(lifecycle.Config{Env: env, Host: pausable{r.node, r}, System: names, Retention: retention})
 	t.Cleanup(r.stop)
 	return r
+}
+
+func (r *rig) wake(ctx context.Context, id base.DatabaseID) error {
+	if r.cannotWake.Load() {
+		return base.ErrNotCommitted
+	}
+	return r.System.Wake(ctx, id)
 }
 
 func (r *rig) stop() {

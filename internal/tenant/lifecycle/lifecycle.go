@@ -82,12 +82,14 @@ type Manager struct {
 	restores    sync.Map // from the folded name of a copy to its Progress
 	gcScheduler gcScheduler
 	logs        logCollector
+	idleSources idleSources
 }
 
 // Start returns a Manager whose GC scheduler runs until Close.
 func Start(cfg Config) *Manager {
 	cfg.Retention = cmp.Or(cfg.Retention, system.DefaultRetention)
 	s := &Manager{Config: cfg, logs: logCollector{env: cfg.Env, turn: make(chan struct{}, 1)}}
+	s.idleSources.turn = make(chan struct{}, 1)
 	s.startGCScheduler()
 	return s
 }

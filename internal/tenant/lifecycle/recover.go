@@ -119,7 +119,7 @@ func (s *Manager) findRecoverable(ctx context.Context, store *backup.Store, r Re
 	if err != nil {
 		return err
 	}
-	m, err := store.Find(ctx, r.Database, r.At, look)
+	m, idle, err := s.findBackup(ctx, store, r, look)
 	if err != nil {
 		return adviseReadOnly(r, err)
 	} else if m.Manifest == nil {
@@ -136,7 +136,7 @@ func (s *Manager) findRecoverable(ctx context.Context, store *backup.Store, r Re
 	if m.Outdated != "" {
 		into.result.Lacks = []string{m.Outdated}
 	}
-	into.From, err = store.Edition(ctx, m.Manifest, r.At)
+	into.From, err = store.Edition(ctx, idle.extend(m.Manifest, r.At), r.At)
 	return cmp.Or(err, json.Unmarshal(m.Settings, &into.settings))
 }
 

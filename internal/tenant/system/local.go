@@ -19,6 +19,7 @@ import (
 //	'a' | piece uint32   a piece of Accounts.Data
 //	'b' | store          a time, as JSON: see BackupsChange
 //	'c'                  ClusterSettings, as JSON
+//	'd' | id             Idle, as JSON
 //	'f' | folded name | 0 | turn uint64   Former, as JSON
 //	'g' | name           a global variable's value, as text
 //	'h'                  header, as JSON
@@ -33,6 +34,7 @@ const (
 	wholeAccountsTag = 'a'
 	backupTag        = 'b'
 	clusterTag       = 'c'
+	idleTag          = 'd'
 	formerTag        = 'f'
 	globalTag        = 'g'
 	headerTag        = 'h'
@@ -116,7 +118,7 @@ func (l Local) apply(ctx context.Context, change Change, permit txn.Permit) erro
 	return l.run(ctx, opts, func(t *txn.Txn) error {
 		w := &writer{txn: t}
 		// The header comes last. Every change locks it, and the other parts may have to wait for pages.
-		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyRests, applyBackups, applyHeader} {
+		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyRests, applyIdle, applyBackups, applyHeader} {
 			if err := part(ctx, w, change); err != nil {
 				return err
 			}

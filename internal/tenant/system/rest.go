@@ -32,7 +32,8 @@ func (c *Cache) RecordRests(ctx context.Context, rests map[base.DatabaseID]Rest)
 	return c.store.Apply(ctx, Change{Rests: rests})
 }
 
-func (c Change) isAdvice() bool { return len(c.Rests) > 0 && !c.MustBeHeard() }
+// isAdvice reports whether no node needs to be told of a change.
+func (c Change) isAdvice() bool { return (len(c.Rests) > 0 || c.Idle != nil) && !c.MustBeHeard() }
 
 func applyRests(ctx context.Context, w *writer, change Change) error {
 	for id, rest := range change.Rests {

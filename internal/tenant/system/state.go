@@ -25,6 +25,7 @@ type State struct {
 	formers    table[Former]         // by Fold(name) and Turn, and by ID
 	settings   table[Settings]       // by ID
 	rests      table[Rest]           // by ID
+	idles      table[Idle]           // by ID
 	backups    table[base.Timestamp] // see BackupsChange
 }
 
@@ -83,7 +84,7 @@ func (s *State) clone() *State {
 	next := &State{
 		Version: s.Version, Cluster: s.Cluster, Globals: map[string]string{}, Finalised: s.Finalised, Forgotten: s.Forgotten,
 		Accounts: s.Accounts, names: s.names.clone(), tombstones: s.tombstones.clone(), formers: s.formers.clone(), settings: s.settings.clone(), rests: s.rests.clone(),
-		backups: s.backups.clone(),
+		backups: s.backups.clone(), idles: s.idles.clone(),
 	}
 	next.Accounts.rows = s.Accounts.tree().Copy()
 	maps.Copy(next.Globals, s.Globals)
@@ -137,6 +138,8 @@ func (s *State) applyRow(row Row) (err error) {
 		err = s.backups.apply(row, func(string, base.Timestamp) string { return "" })
 	case restTag:
 		err = s.rests.apply(row, func(string, Rest) string { return "" })
+	case idleTag:
+		err = s.idles.apply(row, func(string, Idle) string { return "" })
 	case settingsTag:
 		err = s.settings.apply(row, func(string, Settings) string { return "" })
 	}

@@ -130,6 +130,8 @@ type Change struct {
 	Accounts *Accounts `json:"accounts"`
 	// Rests are a change of their own: see Cache.RecordRests.
 	Rests map[base.DatabaseID]Rest `json:"rests,omitempty"`
+	// Idle is a change of its own too: see Cache.MarkIdle.
+	Idle *IdleChange `json:"idle,omitempty"`
 	// Forgotten raises State.Forgotten.
 	Forgotten base.Timestamp `json:"forgotten,omitempty"`
 	// Finalise raises the cluster version. Every listed reader must support it.

@@ -29,6 +29,9 @@ func (s *State) Active(c version.Cluster) bool { return s.ClusterVersion() >= c 
 // owner of the system database must support it, or it would ignore the fields that it does
 // not know, and report success.
 func (c Change) Needs() version.Cluster {
+	if c.Idle != nil {
+		return version.Release050
+	}
 	isNew := len(c.AccountRows)+len(c.Rests)+len(c.Backups) > 0
 	for _, settings := range c.Configure {
 		isNew = isNew || settings.Replicas != 0
