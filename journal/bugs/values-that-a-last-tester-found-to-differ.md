@@ -1,6 +1,6 @@
 # Values that still differ from MySQL's in silence
 
-- **Found by** an independent tester, beside MySQL 8.4 and release 0.3.0. **All but the first are open**, with cases in `rare-values-differ-from-mysql.txt`.
+- **Found by** an independent tester, beside MySQL 8.4 and release 0.3.0. All but the first were left open, and have since been [mended or chosen](rare-values-mended-or-chosen.md).
 - **A new collation for a column whose index the same `ALTER` drops** recomputed stored values. That was our regression: MySQL goes by the new indexes, and now so does Varve. The case is in `as-in-mysql.txt`.
 - **A computed `TIME` beside `'hh:mm'`.** MySQL compares text, unless the expression has an index, and the binder does not know whether one will be used. [Our fix](listed-differences-were-silent.md) made an indexed `NOT BETWEEN` delete a row too many,
   and gave 1235 to a trigger with `NEW.tm > '8:00'`, which stopped its table's inserts after an upgrade. That is worse than reading the text as the time that it names, so **the fix was undone**.

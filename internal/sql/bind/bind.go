@@ -257,28 +257,31 @@ func resultsOf(columns []*column) []plan.Result {
 
 // TableExpression binds the text of a default, a generated column or a CHECK. The table's
 // column i has the ColumnID i+1.
-func TableExpression(ctx *sql.Context, schema *plan.Schema, text string) (_ expr.Expr, err error) {
+func TableExpression(ctx *sql.Context, schema *plan.Schema, text string, rules expr.Rules) (_ expr.Expr, err error) {
 	ast, err := ParseExpression(text)
 	if err != nil {
 		return nil, err
 	}
-	return TableSyntax(ctx, schema, ast)
+	return TableSyntax(ctx, schema, ast, rules)
 }
 
 // TableSyntax is TableExpression for what has been parsed.
-func TableSyntax(ctx *sql.Context, schema *plan.Schema, ast sqlparser.Expr) (expr.Expr, error) {
-	return inTable(&expr.Builder{Ctx: ctx, InTable: true}, schema, ast)
+func TableSyntax(ctx *sql.Context, schema *plan.Schema, ast sqlparser.Expr, rules expr.Rules) (expr.Expr, error) {
+	return inTable(&expr.Builder{Ctx: ctx, Rules: rules}, schema, ast)
 }
 
 // StoredTableExpression is TableExpression for a table that exists. It also returns the latest expression version before which
 // builds may have derived other collations for it, or 0. What only they could bind keeps their meaning.
-func StoredTableExpression(ctx *sql.Context, schema *plan.Schema, text string) (e expr.Expr, correctedAt int, err error) {
+func StoredTableExpression(ctx *sql.Context, schema *plan.Schema, text string, rules expr.Rules) (e expr.Expr, correctedAt int, err error) {
 	ast, err := ParseExpression(text)
 	if err != nil {
 		return nil, 0, err
 	}
-	e, err = TableSyntax(ctx, schema, ast)
-	before, refusal := inTable(&expr.Builder{Ctx: ctx, InTable: true, Uncorrected: true}, schema, ast)
+	e, err = TableSyntax(ctx, schema, ast, rules)
+	if rules != expr.OldTableRules {
+		return e, 0, err
+	}
+	before, refusal := inTable(&expr.Builder{Ctx: ctx, Rules: rules, Uncorrected: true}, schema, ast)
 	switch {
 	case ctx.Err() != nil: // which may be why one of them failed
 		return nil, 0, ctx.Err()

@@ -153,9 +153,10 @@ type Guard struct {
 //
 // The version also covers the keys and rows of the tables described. Each is written only
 // where older releases would go wrong: 2 for a table with a Padded index, 3 for one with Semantics,
-// 4 for one with an index of WholeStrings, 5 for one with a Counted index, 6 for one with an index that is not ordinary.
+// 4 for one with an index of WholeStrings, 5 for one with a Counted index, 6 for one with an index that is not ordinary,
+// 7 for one with an expression that has QueryRules.
 const (
-	version     = 6
+	version     = 7
 	headerBytes = 9
 )
 
@@ -167,7 +168,9 @@ func Encode(description any) kv.Value {
 	}
 	needed := byte(1)
 	if e, ok := description.(Entry); ok && e.Table != nil {
-		if !e.Table.HasOnlyOrdinaryIndexes() {
+		if e.Table.hasQueryRules() {
+			needed = 7
+		} else if !e.Table.HasOnlyOrdinaryIndexes() {
 			needed = 6
 		} else if slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.Counted }) {
 			needed = 5

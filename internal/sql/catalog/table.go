@@ -31,6 +31,12 @@ type Table struct {
 // DroppedColumns counts the columns that the table has had and has no longer. It never falls.
 func (t *Table) DroppedColumns() int { return max(int(t.LastColumn)-len(t.Columns), 0) }
 
+// hasQueryRules reports whether any of its expressions has QueryRules.
+func (t *Table) hasQueryRules() bool {
+	return slices.ContainsFunc(t.Columns, func(c Column) bool { return c.QueryRules }) ||
+		slices.ContainsFunc(t.Checks, func(c Check) bool { return c.QueryRules })
+}
+
 // Column describes a column. Its expressions are SQL text, to be read with no sql_mode. A Default is
 // a literal, CURRENT_TIMESTAMP with the column's digits, or an expression in parentheses. That of a
 // TIMESTAMP is in UTC. Release 0.1.0 wrote that of an ENUM or a SET as a number.
@@ -51,6 +57,9 @@ type Column struct {
 	Extra         string       `json:"extra,omitempty"` // see Bounds
 	Fill          []byte       `json:"fill,omitempty"`  // see row.Column
 
+	// QueryRules says that its expression, Generated or Default, follows the rules of a query. One from before version 7 does not: see expr.Rules.
+	QueryRules bool `json:"queryRules,omitempty"`
+
 	Zerofill bool `json:"zerofill,omitempty"`
 	Width    int  `json:"width,omitempty"` // of an integer with Zerofill
 }
@@ -61,6 +70,9 @@ func (c *Column) Bounds() string {
 	_, bounds, _ := strings.Cut(c.Extra, "[")
 	return strings.TrimSuffix(bounds, "]")
 }
+
+// HasExpression reports whether it is generated, or has an expression in parentheses for its default.
+func (c *Column) HasExpression() bool { return c.Generated != "" || strings.HasPrefix(c.Default, "(") }
 
 // HasConstantDefault reports whether its default is a literal other than NULL, and not the time or an expression.
 func (c *Column) HasConstantDefault() bool {
@@ -154,6 +166,7 @@ type Check struct {
 	Name       string `json:"name"`
 	Expression string `json:"expression"`
 	Enforced   bool   `json:"enforced"`
+	QueryRules bool   `json:"queryRules,omitempty"` // as in a Column
 }
 
 // ForeignKey describes a foreign key. It names no database, so that it holds in a restored copy.

@@ -31,10 +31,17 @@ type edit struct {
 	claimed  []row.ColumnID          // by MODIFY, CHANGE and RENAME
 	unnamed  map[string]unnamedIndex // by their names so far
 	neutral  *sql.Context            // made on first use
+
+	queryRules bool // what the statement's new expressions are stamped with: see expr.Rules
 }
 
 func (r *runner) newEdit(d *storage.Database, from, to *catalog.Table) *edit {
-	return &edit{runner: r, Alteration: storage.Alteration{To: to}, db: d, from: from, declared: map[row.ColumnID]*parse.ColumnClause{}, unnamed: map[string]unnamedIndex{}}
+	home := d
+	if d.IsTemporary() { // which does not know the cluster's version
+		home = must(r.host.Enter(r.ctx, d.Name()))
+	}
+	return &edit{runner: r, Alteration: storage.Alteration{To: to}, db: d, from: from, queryRules: home.DeclaresQueryRules(),
+		declared: map[row.ColumnID]*parse.ColumnClause{}, unnamed: map[string]unnamedIndex{}}
 }
 
 // apply takes the clauses in MySQL's order, not in the statement's. What is dropped, changed
@@ -65,6 +72,7 @@ func (e *edit) apply(clauses []parse.Clause) {
 	}
 	e.defineForeignKeys(only[*parse.ForeignKeyClause](clauses))
 	e.nameIndexes(clauses)
+	e.stampRules()
 	e.checkColumns()
 	e.checkIndexes()
 	e.refuseOtherLiterals()
@@ -228,7 +236,7 @@ func (e *edit) addChecks(clauses []*parse.CheckClause) {
 		}
 		text, _ := e.expression(inCheck, named, clause.Expr)
 		names, e.NewChecks = append(names, named), e.NewChecks || clause.Enforced
-		e.To.Checks = append(e.To.Checks, catalog.Check{Name: named, Expression: text, Enforced: clause.Enforced})
+		e.To.Checks = append(e.To.Checks, catalog.Check{Name: named, Expression: text, Enforced: clause.Enforced, QueryRules: e.queryRules})
 	}
 }
 

@@ -59,7 +59,7 @@ func (e *edit) bind(ast sqlparser.Expr) expr.Expr {
 	for _, c := range e.To.Columns {
 		schema.Columns = append(schema.Columns, plan.TableColumn{Name: c.Name, Type: must(c.Type.SQL())})
 	}
-	return must(bind.TableSyntax(e.neutral, schema, ast))
+	return must(bind.TableSyntax(e.neutral, schema, ast, storage.RulesOf(e.queryRules)))
 }
 
 // expression checks an expression of the statement, and returns the text to store for it.
@@ -200,6 +200,7 @@ func (e *edit) declareExpressions(defaults []*parse.DefaultClause) {
 	for _, clause := range defaults {
 		c := e.column(clause.Column)
 		e.setDefault(c, clause.Value)
+		c.QueryRules = c.QueryRules || e.queryRules && c.Generated == ""
 		c.NoDefault = clause.Value == nil && c.Nullable && c.Generated == ""
 	}
 	if len(e.declared)+len(defaults)+len(e.selected) == 0 {
@@ -226,6 +227,28 @@ func (e *edit) declareColumn(c *catalog.Column, clause *parse.ColumnClause) {
 		c.OnUpdate = currentTime(c, clause.OnUpdate, errInvalidOnUpdate.New("Invalid ON UPDATE clause for '%s' column", c.Name))
 	}
 	e.setDefault(c, clause.Default)
+}
+
+// stampRules gives each new expression of a column its rules. One that the table already had keeps its own,
+// even if the statement declares it again, since the table may hold its values.
+func (e *edit) stampRules() {
+	for i := range e.To.Columns {
+		c := &e.To.Columns[i]
+		switch old := e.from.ColumnWithID(c.ID); {
+		case !c.HasExpression():
+			c.QueryRules = false
+		case old < 0:
+			c.QueryRules = e.queryRules
+		case e.declared[c.ID] == nil:
+		case c.Generated != "" && !e.hasNewExpression(c):
+			c.QueryRules = e.from.Columns[old].QueryRules
+		default:
+			c.QueryRules = e.queryRules
+		}
+	}
+	for i := 0; i < len(e.To.Checks) && e.from.Name == ""; i++ { // LIKE has copied them
+		e.To.Checks[i].QueryRules = e.queryRules
+	}
 }
 
 // hasNewExpression reports whether the statement, which declares a generated column, redefines one with another expression.

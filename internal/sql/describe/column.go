@@ -276,7 +276,7 @@ func (c column) constant(ctx *sql.Context) (string, error) {
 	if ctx.GetCollation().CharacterSet() != sql.CharacterSet_utf8mb4 { // the table reads its literals as utf8mb4, whoever asks
 		reading = storage.NeutralContext(ctx)
 	}
-	e, err := bind.TableExpression(reading, &plan.Schema{}, c.Default)
+	e, err := bind.TableExpression(reading, &plan.Schema{}, c.Default, storage.RulesOf(c.QueryRules))
 	if err != nil {
 		return "", err
 	}

@@ -91,7 +91,7 @@ func (b *Builder) listsYears(list []Expr) bool {
 	if slices.ContainsFunc(list, func(e Expr) bool { return !IsGiven(e) }) {
 		return false
 	}
-	return b.InTable || // which must go on computing what it has kept
+	return b.Rules == OldTableRules || // which must go on computing what it has kept
 		len(list) == 1 || some(list, kind.isTemporal) || every(list, kind.isString) || every(list, kindDecimal.is) || every(list, kindFloat.is)
 }
 

@@ -75,7 +75,7 @@ func (b *Builder) fold(e Expr) (_ value, ok bool) {
 		}
 		return nil
 	})
-	env := &Env{Ctx: b.Ctx, InTable: b.InTable, quiet: true} // any warning or error will recur
+	env := &Env{Ctx: b.Ctx, Rules: b.Rules, quiet: true} // any warning or error will recur
 	v, err := e.Eval(env)
 	if err == nil {
 		v, err = fetch(env, v)

@@ -50,9 +50,9 @@ func numeric(e Expr) Expr {
 	return coerce(e, types.Float64)
 }
 
-// term is numeric, but a YEAR or a BIT is unsigned, so that a result below 0 fails. A table may have kept such a result, and must still compute it.
+// term is numeric, but a YEAR or a BIT is unsigned, so that a result below 0 fails. An old table may have kept such a result, and must still compute it.
 func (b *Builder) term(e Expr) Expr {
-	if k := kindOf(e.Type()); (k == kindYear || k == kindBit || isYearOfDate(e)) && !b.InTable {
+	if k := kindOf(e.Type()); (k == kindYear || k == kindBit || isYearOfDate(e)) && b.Rules != OldTableRules {
 		return coerce(e, types.Uint64)
 	}
 	return numeric(e)

@@ -136,7 +136,7 @@ func asNumber(e Expr, to sql.Type) Expr {
 func (b *Builder) withinBigint(e Expr) Expr {
 	c, isCall := e.(*call)
 	_, computes := e.(*arithmetic)
-	if b.InTable || kindOf(e.Type()) != kindFloat || !computes && (!isCall || c.letters == "" && c.f != negation) {
+	if b.Rules == OldTableRules || kindOf(e.Type()) != kindFloat || !computes && (!isCall || c.letters == "" && c.f != negation) {
 		return e
 	}
 	return apply(checkBigint, types.Float64, e).printedAs("%s")

@@ -55,14 +55,14 @@ func (x value) asTextIn(collation sql.CollationID) (text string, valid bool) {
 
 var errCannotConvert = sqlerr.Code{Number: 3854, State: "HY000"}
 
-// bytesAsText is the coercion. A table must be able to compute again what it has kept, so there the failure is a bad value, which fails only a strict write.
+// bytesAsText is the coercion. An old table must be able to compute again what it has kept, so there the failure is a bad value, which fails only a strict write.
 func (a *Arguments) bytesAsText() string {
 	const message = "Cannot convert string x'%.32X' from binary to %s"
 	collation := collationOf(a.call.t)
 	text, valid := a.at(0).asTextIn(collation)
 	switch {
 	case valid:
-	case a.Env.InTable:
+	case a.Env.Rules == OldTableRules:
 		a.Env.warn(errCannotConvert.Number, message, text, collation.CharacterSet().Name())
 	default:
 		a.Fail(errCannotConvert.New(message, text, collation.CharacterSet().Name()))

@@ -159,7 +159,7 @@ var (
 		return d
 	}}
 	castToUnsigned = &Function{Name: "cast_unsigned", Eval: func(a *Arguments) any {
-		if isDouble(a.at(0).number()) && !a.Env.InTable { // MySQL makes it a signed integer first, and would not let a table keep that
+		if isDouble(a.at(0).number()) && a.Env.Rules != OldTableRules { // MySQL makes it a signed integer first
 			return a.bits(0)
 		}
 		n := a.whole(0)

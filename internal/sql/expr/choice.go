@@ -43,7 +43,7 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 			subject = keepingFraction(subject)
 		}
 		return share(AsComputed(subject), func(subject Expr) (_ Expr, err error) {
-			tests = slices.Clone(tests)
+			tests = b.inOneCollation(subject, tests)
 			for i := range tests {
 				pair := withoutDocuments(subject, tests[i])
 				if tests[i], err = b.Compare(Equal, pair[0], pair[1]); err != nil {

@@ -91,6 +91,8 @@ func unixTimestamp(a *Arguments) any {
 func settleFromUnixTime(d *draft) sql.Type {
 	if len(d.args) == 2 {
 		return formatted.settle(d)
+	} else if kindOf(d.args[0].Type()).isString() && d.b.Rules != OldTableRules {
+		return momentType(timespan.MaxDigits)
 	}
 	return momentOf(1).settle(d)
 }

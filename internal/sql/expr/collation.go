@@ -47,10 +47,10 @@ func (b *Builder) FirmnessOf(all ...Expr) Firmness {
 	return Firmness{level, level != conflicting}
 }
 
-// Yielding returns a call with a literal's coercibility. A table's expression keeps the collation that it has always had.
+// Yielding returns a call with a literal's coercibility. An old table's expression keeps the collation that it has always had.
 func (b *Builder) Yielding(e Expr) Expr {
 	c, ok := e.(*call)
-	if !ok || b.InTable {
+	if !ok || b.Rules == OldTableRules {
 		return e
 	}
 	yielding := *c

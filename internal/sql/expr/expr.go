@@ -60,9 +60,8 @@ type Env struct {
 	ReadLocally bool
 	// AsIn, unless it is nil, takes the place of the session's zone in the first of them.
 	AsIn *OtherZone
-	// InTable says that one of a table's own expressions is being evaluated, whose results the table may have kept.
-	// Text that exceeds its character set must then give what it always has: see value.raw, stringOrder.in and Recheck.
-	InTable bool
+	// Rules are QueryRules unless one of a table's own expressions is being evaluated.
+	Rules Rules
 	// ForSharedIndex says that the previous release may yet search the index that the result goes into: see Arguments.member.
 	ForSharedIndex bool
 

@@ -16,8 +16,8 @@ type Builder struct {
 	Ctx *sql.Context
 	// Collation, if it is set, takes the place of the connection's, as it does inside a view.
 	Collation sql.CollationID
-	// InTable says that it makes one of a table's own expressions: see Env.InTable.
-	InTable bool
+	// Rules are QueryRules unless it makes one of a table's own expressions.
+	Rules Rules
 	// Uncorrected derives collations as builds before version.CorrectedConversions did. The JSON that a function returned ranked with a literal.
 	Uncorrected bool
 

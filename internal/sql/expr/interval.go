@@ -81,7 +81,7 @@ func (s shift) resultOf(b *Builder, start, amount Expr) sql.Type {
 	} else if len(s.units) == 1 && s.last().name == "SECOND" {
 		added, _ := b.digitsOf(amount)
 		digits = max(digits, added)
-		if added > 0 && kindOf(amount.Type()).isString() {
+		if kindOf(amount.Type()).isString() && (added > 0 || b.Rules != OldTableRules) {
 			digits = timespan.MaxDigits
 		}
 	}

@@ -151,7 +151,7 @@ func (a *Arguments) member(i int) any {
 		a.Fail(checkUnicode(text))
 	} else if typed, ok := member.(document.Typed); ok && types.IsTimestampType(a.at(i).t) {
 		// Release 0.3.0 makes a DATETIME for a table. A table's values must change only as it is confirmed, and not with the cluster's version.
-		if session, ok := a.Env.Ctx.Session.(Upgraded); a.Env.InTable && !a.Env.ForSharedIndex || !a.Env.InTable && ok && session.IsUpgraded() {
+		if session, ok := a.Env.Ctx.Session.(Upgraded); a.Env.Rules != QueryRules && !a.Env.ForSharedIndex || a.Env.Rules == QueryRules && ok && session.IsUpgraded() {
 			return document.Typed{Type: document.Timestamp, Value: typed.Value}
 		}
 	}

@@ -31,7 +31,7 @@ func (to letterCase) change(a *Arguments) any {
 	text, collation := a.Text(0), a.call.collation
 	if a.isBinary() {
 		return text
-	} else if charset := collation.CharacterSet(); !isHeldAsBytes(charset) && !a.Env.InTable && !fitsIn(charset, text) {
+	} else if charset := collation.CharacterSet(); !isHeldAsBytes(charset) && a.Env.Rules != OldTableRules && !fitsIn(charset, text) {
 		collation = sql.Collation_utf8mb4_0900_ai_ci // its own knows the cases of its own letters only
 	}
 	mapping, changed := to.mappingOf(collation), make([]byte, 0, len(text))

@@ -25,9 +25,9 @@ func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
 	operands := append([]Expr{operand}, list...)
 	if !comparesAlike(operands) {
 		return share(keepingFraction(operand), func(operand Expr) (_ Expr, err error) {
-			tests := make([]Expr, len(list))
-			for i := 0; i < len(list) && err == nil; i++ {
-				tests[i], err = b.Compare(Equal, operand, list[i])
+			tests := b.inOneCollation(operand, list)
+			for i := 0; i < len(tests) && err == nil; i++ {
+				tests[i], err = b.Compare(Equal, operand, tests[i])
 			}
 			return &Or{tests}, err
 		})
@@ -44,9 +44,32 @@ func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
 	return &InList{operands[0], operands[1:], order}, nil
 }
 
+// inOneCollation returns a copy of the items that are each to be compared with an operand, as in CASE or in a list of mixed types.
+// Those that compare as text all do so in the collation that prevails among them. If none prevails, which MySQL refuses, each keeps its own.
+func (b *Builder) inOneCollation(operand Expr, items []Expr) []Expr {
+	isText := func(item Expr) bool {
+		in := domainOf(Equal, []Expr{operand, item})
+		return (in == asStrings || in == asMembers) && kindOf(item.Type()) != kindNull
+	}
+	texts := slices.DeleteFunc(slices.Clone(items), func(item Expr) bool { return !isText(item) })
+	common := b.derive(append(texts, operand)...)
+	items = slices.Clone(items)
+	if b.Rules == OldTableRules || common.level == conflicting {
+		return items
+	}
+	for i, item := range items {
+		if isText(item) && b.derive(operand, item).collation != common.collation {
+			collated := coerce(item, stringType(common.collation, widthIn(common.collation, item)))
+			collated.level = explicit
+			items[i] = collated
+		}
+	}
+	return items
+}
+
 // ListedInRow returns a field of one of several rows after IN. MySQL reads it in the type of the field before IN, so 7 is not '007' there.
 func (b *Builder) ListedInRow(field Expr, beside sql.Type) Expr {
-	if b.InTable || !kindOf(beside).isString() || !kindOf(field.Type()).isNumber() { // a table must go on computing what it has kept
+	if b.Rules == OldTableRules || !kindOf(beside).isString() || !kindOf(field.Type()).isNumber() { // an old table must go on computing what it has kept
 		return field
 	}
 	text := coerce(b.asText(field), stringType(b.connection(), widthOf(field)))

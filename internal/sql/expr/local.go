@@ -93,11 +93,6 @@ func ReadsToday(e Expr, to sql.Type) bool {
 	return convertsAny(e, to, func(operand Expr, toDate bool) bool { return toDate && kindOf(operand.Type()) == kindSpan })
 }
 
-// ReadsDocumentAsTime reports whether e does that. A table then takes a number for a date or a TIME, and a query does not.
-func ReadsDocumentAsTime(e Expr) bool {
-	return convertsAny(e, types.Null, func(operand Expr, _ bool) bool { return kindOf(operand.Type()) == kindJSON })
-}
-
 // convertsAny reports whether something is true of any part of e that is read as a date or a TIME.
 func convertsAny(e Expr, to sql.Type, is func(operand Expr, toDate bool) bool) bool {
 	check := func(operand Expr, as kind) bool {
@@ -287,7 +282,7 @@ func mayExceedItsCharacterSet(e Expr) bool {
 }
 
 // MayMixNarrowText reports whether e may make or compare, in a set of single bytes, text with a character that the set lacks.
-// Only then does its value depend on Env.InTable.
+// Only then does its value depend on its Rules.
 func MayMixNarrowText(e Expr) bool {
 	return e != nil && Contains(e, func(part Expr) bool {
 		if collationOf(part.Type()).CharacterSet().MaxLength() == 1 && mayExceedItsCharacterSet(part) {
@@ -299,13 +294,13 @@ func MayMixNarrowText(e Expr) bool {
 	})
 }
 
-// Recheck is for a table's expression that MayMixNarrowText. The table must go on computing
+// Recheck is for an expression with OldTableRules that MayMixNarrowText. The table must go on computing
 // what it always has, so that value stands, but it is a bad one if a query would compute another.
 func Recheck(env *Env, e Expr) {
 	var values [2]any
-	for i, inTable := range [...]bool{true, false} {
+	for i, rules := range [...]Rules{OldTableRules, QueryRules} {
 		quiet := env.Quiet()
-		quiet.ForIndex, quiet.InUTC, quiet.InTable = env.ForIndex, env.InUTC, inTable
+		quiet.ForIndex, quiet.InUTC, quiet.Rules = env.ForIndex, env.InUTC, rules
 		v, err := e.Eval(quiet)
 		if err == nil {
 			values[i], err = fetch(quiet, v)

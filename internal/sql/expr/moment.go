@@ -104,7 +104,7 @@ func (x value) moment(env *Env) reading {
 		return reading{Time: env.now().Truncate(day).Add(v.AsTimeDuration()), ok: true, timed: true}
 	}
 	text := x.spelled()
-	if x.isNumberInDocument() && !env.InTable { // a table may have kept such a date
+	if x.isNumberInDocument() && env.Rules != OldTableRules { // an old table may have kept such a date
 		return reading{}
 	} else if kindOf(x.t).isNumber() {
 		whole, _, _ := strings.Cut(text, ".")
@@ -221,7 +221,7 @@ func (x value) anyDate(env *Env) (time.Time, bool) {
 // permittedDate is anyDate, but makes no zero date of text or a number if the sql_mode refuses those. What a table keeps must not depend on the mode.
 func (x value) permittedDate(env *Env) (time.Time, bool) {
 	t, ok := x.anyDate(env)
-	if ok && isZeroDate(t) && !kindOf(x.t).isTemporal() && env != nil && !env.InTable && env.refusesZeroDate() {
+	if ok && isZeroDate(t) && !kindOf(x.t).isTemporal() && env != nil && env.Rules == QueryRules && env.refusesZeroDate() {
 		x.warnOfDate(env)
 		return t, false
 	}
@@ -263,7 +263,7 @@ func (x value) hasDate(env *Env) bool {
 func (x value) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
 	if v, isSpan := x.v.(types.Timespan); isSpan {
 		return v.AsTimeDuration(), true, false
-	} else if kindOf(x.t) == kindJSON && !env.InTable && !strings.Contains(x.spelled(), ":") {
+	} else if kindOf(x.t) == kindJSON && env.Rules != OldTableRules && !strings.Contains(x.spelled(), ":") {
 		return 0, false, false
 	}
 	x, first, last := x.inMicroseconds()

@@ -206,7 +206,7 @@ func newStringOrder(collation sql.CollationID, sorter sql.CollationSorter) *stri
 // in returns the order for comparing computed text. A collation gives one weight to all the characters that its set lacks, so
 // UNION would drop one such text for another. The exact order tells them apart, and is the same for all that a column can hold.
 func (o *stringOrder) in(env *Env) *stringOrder {
-	if o.exact == nil || env.InTable {
+	if o.exact == nil || env.Rules == OldTableRules {
 		return o
 	}
 	return o.exact

@@ -42,7 +42,7 @@ func (c *call) errMatchType() error {
 // It fails only once it is evaluated, since at PREPARE a placeholder has a stand-in for its value.
 func withMatchType(at int, result Result) Result {
 	return Result{result.description, func(d *draft) sql.Type {
-		if at < len(d.args) && !d.b.InTable {
+		if at < len(d.args) && d.b.Rules != OldTableRules {
 			if flags, known := d.b.fold(d.args[at]); known && !isMatchType(flags.text()) {
 				d.f = &Function{Name: d.f.Name, Traits: d.f.Traits | TakesNull | MayBeNull, Eval: func(a *Arguments) any { return a.Fail(a.call.errMatchType()) }}
 			}
@@ -95,7 +95,7 @@ func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
 		Multiline:  strings.Contains(flags, "m"), DotAll: strings.Contains(flags, "n"), UnixLines: strings.Contains(flags, "u"),
 	}
 	compiled, err := icu.Compile(source, options)
-	if err != nil && a.Env.InTable {
+	if err != nil && a.Env.Rules == OldTableRules {
 		compiled, err = icu.Compile(icu.FromGo(source), options)
 	}
 	if err != nil {

@@ -81,7 +81,7 @@ func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
 	x := value{v, from}
 	var misfit *Misfit
 	beyond := x.isBeyond(to)
-	if beyond && !env.InTable { // a table must go on computing what it has kept
+	if beyond && env.Rules != OldTableRules { // an old table must go on computing what it has kept
 		x = value{int64(0), types.Int64}
 	}
 	switch kindOf(to) {
@@ -434,7 +434,7 @@ func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 	t := roundMoment(r.Time, to)
 	fits := r.ok && !r.trailing
 	switch {
-	case !r.ok, t.Year() > 9999, !env.InTable && (r.trailing || r.offset) && garbledMoment.MatchString(x.spelled()):
+	case !r.ok, t.Year() > 9999, env.Rules != OldTableRules && (r.trailing || r.offset) && garbledMoment.MatchString(x.spelled()):
 		t, fits = types.ZeroTime, false
 	case isZeroDate(t):
 		fits = fits && !env.refusesZeroDate()
@@ -467,9 +467,9 @@ var errInvalidDocument = sqlerr.Code{Number: 3140, State: "22032"}
 
 func (x value) storeDocument(env *Env) (any, error) {
 	text, isText := asString(x.v)
-	if k := kindOf(x.t); k.hasMembers() && !env.InTable {
+	if k := kindOf(x.t); k.hasMembers() && env.Rules != OldTableRules {
 		text = x.text()
-	} else if !isText && (k == kindJSON || env.InTable) {
+	} else if !isText && (k == kindJSON || env.Rules != QueryRules) {
 		return types.JSONDocument{Val: x.member()}, nil
 	} else if !isText {
 		return nil, errInvalidDocument.New("Invalid JSON text: %.100s is not a JSON text, may need CAST", x.text())

@@ -130,20 +130,20 @@ func (x value) raw(env *Env) string {
 		return text
 	case k.hasMembers(): // in MySQL the member itself has the question mark
 		return EncodeIn(charset, text)
-	case charset == sql.CharacterSet_ascii && !env.InTable && !env.narrowsLiteralsTo(charset): // its bytes are the same in UTF-8, which has room for the rest
+	case charset == sql.CharacterSet_ascii && env.Rules != OldTableRules && !env.narrowsLiteralsTo(charset): // its bytes are the same in UTF-8, which has room for the rest
 		return text
 	}
 	return env.encodeWhole(charset, text)
 }
 
-// encodeWhole is EncodeIn, but a character that is lost leaves a refusal. A table must be able to compute again what
+// encodeWhole is EncodeIn, but a character that is lost leaves a refusal. An old table must be able to compute again what
 // it has kept, so there it is a bad value instead, which fails only a strict write.
 func (env *Env) encodeWhole(charset sql.CharacterSetID, text string) string {
 	const message = "Illegal mix of collations: text in %s has the character %+q, which that set lacks; use CONVERT(... USING utf8mb4)"
 	raw, lacked := encodeIn(charset, text)
 	switch {
 	case lacked == "":
-	case env.InTable:
+	case env.Rules == OldTableRules:
 		env.warn(errMixedCollations.Number, message, charset.Name(), lacked)
 	case env.narrowsLiteralsTo(charset):
 		env.warn(mysql.ERInvalidCharacterString, "Invalid %s character string: '%X'", charset.Name(), lacked)
@@ -156,7 +156,7 @@ func (env *Env) encodeWhole(charset sql.CharacterSetID, text string) string {
 // narrowsLiteralsTo reports whether the session has asked for what it sends to be converted to another character set.
 // MySQL then puts the question marks in the literal. Here they are only in its bytes, so that a column with room loses nothing.
 func (env *Env) narrowsLiteralsTo(charset sql.CharacterSetID) bool {
-	if env.Ctx.GetCollation().CharacterSet() != charset {
+	if env.Rules != QueryRules || env.Ctx.GetCollation().CharacterSet() != charset {
 		return false
 	}
 	client, _ := env.Ctx.GetSessionVariable(env.Ctx, "character_set_client")

@@ -17,14 +17,18 @@ func (s versionedSession) IsUpgraded() bool { return s.upgraded }
 
 func TestADocumentHasATimestampOnlyOnceEveryNodeCanReadOne(t *testing.T) {
 	for _, c := range []struct {
-		upgraded, inTable bool
-		want              string
-	}{{true, false, "TIMESTAMP"}, {false, false, "DATETIME"}, {true, true, "TIMESTAMP"}, {false, true, "TIMESTAMP"}} {
+		upgraded bool
+		rules    Rules
+		want     string
+	}{
+		{true, QueryRules, "TIMESTAMP"}, {false, QueryRules, "DATETIME"},
+		{true, OldTableRules, "TIMESTAMP"}, {false, OldTableRules, "TIMESTAMP"}, {true, TableRules, "TIMESTAMP"},
+	} {
 		ctx, session := newContext()
 		ctx.Session = versionedSession{session, c.upgraded}
 		b := &Builder{Ctx: ctx}
 		doc := b.Convert(&Literal{Value: time.Unix(1e9, 0).UTC(), T: types.Timestamp}, types.JSON)
-		if got := must(must(b.Call("json_type", doc)).Eval(&Env{Ctx: ctx, InTable: c.inTable})); got != c.want {
+		if got := must(must(b.Call("json_type", doc)).Eval(&Env{Ctx: ctx, Rules: c.rules})); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

@@ -23,7 +23,7 @@ func TestAChoiceOfADateHasChangedOnlyWhereItIsReadAsANumber(t *testing.T) {
 }
 
 func TestCorrectedAnswersAreNotTakenForUnchanged(t *testing.T) {
-	b := &expr.Builder{Ctx: sql.NewEmptyContext(), InTable: true}
+	b := &expr.Builder{Ctx: sql.NewEmptyContext(), Rules: expr.OldTableRules}
 	built := func(e expr.Expr, err error) expr.Expr {
 		if err != nil {
 			t.Fatal(err)

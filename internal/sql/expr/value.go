@@ -246,12 +246,13 @@ func (x value) bits(env *Env) uint64 {
 		k = kindFloat
 	}
 	n, fits := n.clamp(64, !n.negative && k != kindDecimal && k != kindFloat)
-	if !fits && k == kindFloat && env != nil && !env.InTable {
-		code := sqlerr.WrongValue
-		if kindOf(x.t) == kindJSON {
-			code = errDocumentOutOfRange
-		}
-		env.warn(code.Number, "Truncated incorrect INTEGER value: '%.128s'", x.text())
+	const message = "Truncated incorrect INTEGER value: '%.128s'"
+	switch {
+	case fits || k != kindFloat || env == nil || env.Rules == OldTableRules:
+	case kindOf(x.t) != kindJSON:
+		env.warn(sqlerr.WrongValue.Number, message, x.text())
+	case env.Rules == QueryRules: // in MySQL an index on such a cast refuses no document
+		env.warn(errDocumentOutOfRange.Number, message, x.text())
 	}
 	return n.bits()
 }

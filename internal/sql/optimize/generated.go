@@ -15,6 +15,8 @@ import (
 type indexedExpression struct {
 	column *expr.Column
 	value  expr.Expr
+	// exceeds says that the column can stand for the value only beside small constants: see expr.ExceedsQuery.
+	exceeds bool
 }
 
 // matchIndexedExpressions makes a condition or a sort key read an indexed generated column, if it spells out that column's expression.
@@ -40,7 +42,7 @@ func (o *optimizer) matchIndexedExpressions() {
 			case *plan.Filter, *plan.Join:
 				*e = expr.Replace(*e, func(e expr.Expr) expr.Expr { return compareColumnInstead(e, known) })
 			case *plan.Project, *plan.Sort:
-				if column := columnFor(*e, known); column != nil && column.T.Equals((*e).Type()) {
+				if column := columnFor(*e, known, nil); column != nil && column.T.Equals((*e).Type()) {
 					*e = column
 				}
 			}
@@ -84,11 +86,11 @@ func (o *optimizer) indexedExpressionsOf(scan *plan.Scan) (found []indexedExpres
 		// What a TIMESTAMP reads as depends on the session's zone, and the stored value does not.
 		value := table.Generated(o.env.Ctx, ordinal)
 		if value == nil || len(value.Children()) == 0 || !holdsAll(c.Type, value.Type()) || expr.MayOutgrowItsType(value) || !expr.Deterministic(value) ||
-			expr.ReadsDocumentAsTime(value) || expr.Contains(value, func(e expr.Expr) bool { return types.IsTimestampType(e.Type()) }) {
+			expr.Contains(value, func(e expr.Expr) bool { return types.IsTimestampType(e.Type()) }) {
 			continue
 		}
 		column := &expr.Column{ID: scan.Columns[ordinal].ID, Name: scan.Alias + "." + c.Name, T: c.Type, Null: c.Nullable, Of: value}
-		found = append(found, indexedExpression{column, substitute(value, asRead)})
+		found = append(found, indexedExpression{column, substitute(value, asRead), expr.ExceedsQuery(value, table.RulesOf(ordinal))})
 	}
 	return found
 }
@@ -108,9 +110,12 @@ func holdsAll(column, value sql.Type) bool {
 	return expr.SameType(column, value)
 }
 
-func columnFor(e expr.Expr, known []indexedExpression) *expr.Column {
+// columnFor returns the column that can stand for e, or nil. operands has e and what it is compared with, and is nil if e's value is wanted.
+func columnFor(e expr.Expr, known []indexedExpression, operands []expr.Expr) *expr.Column {
+	tellsApart := func(other expr.Expr) bool { return other != e && !expr.IsBelowLargestSigned(other) }
 	for _, candidate := range known {
-		if interchangeable(candidate.column.T, e.Type()) && expr.Same(candidate.value, e) {
+		if interchangeable(candidate.column.T, e.Type()) && expr.Same(candidate.value, e) &&
+			(!candidate.exceeds || operands != nil && !slices.ContainsFunc(operands, tellsApart)) {
 			return candidate.column
 		}
 	}
@@ -135,7 +140,7 @@ func compareColumnInstead(e expr.Expr, known []indexedExpression) expr.Expr {
 	operands := slices.Clone(e.Children())
 	replaced := false
 	for i, operand := range operands {
-		if column := columnFor(operand, known); column != nil && (order == nil || order == expr.OrderOf(column.T)) {
+		if column := columnFor(operand, known, e.Children()); column != nil && (order == nil || order == expr.OrderOf(column.T)) {
 			operands[i], replaced = column, true
 		}
 	}

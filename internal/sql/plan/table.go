@@ -43,6 +43,8 @@ type Generator interface {
 	// Generated returns a column's expression, in which column i has the ID i+1. It is nil if that cannot
 	// be bound, or may give this session another value than the column has.
 	Generated(ctx *sql.Context, ordinal int) expr.Expr
+	// RulesOf returns the rules of that expression. Even if Generated returns it, the column may exceed a query's value: see expr.ExceedsQuery.
+	RulesOf(ordinal int) expr.Rules
 	// Unkeyed returns the ordinals of the columns that may give this session other values than the keys of the
 	// indexes have. No Path may rely on their keys for a range, an order or a group. None is in a unique index.
 	Unkeyed(ctx *sql.Context) []int

@@ -55,10 +55,8 @@ func retypesInPlace(from, to sql.Type, indexed bool) bool {
 	was, wasText := from.(sql.TypeWithCollation)
 	now, isText := to.(sql.TypeWithCollation)
 	switch {
-	case from.Type() == sqltypes.VarChar && to.Type() == sqltypes.VarBinary:
-		return !indexed && from.(sql.StringType).MaxByteLength() == to.(sql.StringType).MaxByteLength()
 	case from.Type() != to.Type():
-		return false
+		return !indexed && becomesItsBytes(from, to)
 	case !wasText || !isText:
 		return types.IsInteger(to) || from.String() == to.String()
 	case indexed && was.Collation() != now.Collation():
@@ -82,14 +80,27 @@ func retypesInPlace(from, to sql.Type, indexed bool) bool {
 	return true
 }
 
+// becomesItsBytes reports whether a type of text becomes the binary type that has just the same room.
+func becomesItsBytes(from, to sql.Type) bool {
+	if from.Type() == sqltypes.VarChar && to.Type() == sqltypes.VarBinary {
+		return from.(sql.StringType).MaxByteLength() == to.(sql.StringType).MaxByteLength()
+	}
+	return from.Type() == sqltypes.Text && to.Type() == sqltypes.Blob && sizeOfLarge(from) == sizeOfLarge(to)
+}
+
 func growsInPlace(from, to sql.StringType) bool {
 	const mostInOneByte = 255 // of a value's length
 	if types.IsTextBlob(to) {
-		return strings.Fields(from.String())[0] == strings.Fields(to.String())[0]
+		return sizeOfLarge(from) == sizeOfLarge(to)
 	} else if to.Type() == sqltypes.Char || to.Type() == sqltypes.Binary {
 		return from.MaxCharacterLength() == to.MaxCharacterLength()
 	}
 	return from.MaxCharacterLength() <= to.MaxCharacterLength() && from.MaxByteLength() > mostInOneByte == (to.MaxByteLength() > mostInOneByte)
+}
+
+// sizeOfLarge returns what comes before TEXT or BLOB in the name of such a type, as "medium" does.
+func sizeOfLarge(t sql.Type) string {
+	return strings.TrimSuffix(strings.TrimSuffix(strings.Fields(t.String())[0], "text"), "blob")
 }
 
 // storesByZone reports whether a stored generated value may depend on its writer's time zone, and on nothing that cannot be repeated.

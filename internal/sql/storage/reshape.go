@@ -212,8 +212,7 @@ func (l *layout) initialize(env *expr.Env, r sql.Row, ordinal, rowNumber int) (r
 		r[ordinal] = implicitValue(env.Ctx, l.schema[ordinal])
 		return false, nil
 	}
-	defer leave(env, enter(env, r))
-	env.InTable = false // a default is never computed again, so it is what an INSERT would give
+	defer leave(env, enter(env, r)) // with QueryRules: a default is never computed again, so it is what an INSERT would give
 	v, err := byDefault.Eval(env)
 	if err != nil {
 		return false, err

@@ -50,6 +50,17 @@ type rules struct {
 	correctedAt int    // the latest expression version that corrected what the table keeps, or 0
 }
 
+// RulesOf returns the rules that the QueryRules of a column or a check stand for.
+func RulesOf(queryRules bool) expr.Rules {
+	if queryRules {
+		return expr.TableRules
+	}
+	return expr.OldTableRules
+}
+
+// DeclaresQueryRules reports whether a new expression is to have QueryRules, of which release 0.4.0 knows nothing.
+func (d *Database) DeclaresQueryRules() bool { return d.writesFormatsOf(version.Release050) }
+
 func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 	if bound := l.bound.Load(); bound != nil {
 		return bound, nil
@@ -57,13 +68,13 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 	var failure error
 	var neutral *sql.Context
 	bound := &rules{rederived: map[expr.Expr]int{}, parenthesised: map[int]expr.Expr{}}
-	bindText := func(text string) expr.Expr {
+	bindText := func(text string, queryRules bool) expr.Expr {
 		if text == "" || failure != nil {
 			return nil
 		} else if neutral == nil {
 			neutral = NeutralContext(ctx)
 		}
-		e, correctedAt, err := bind.StoredTableExpression(neutral, l.planned, text)
+		e, correctedAt, err := bind.StoredTableExpression(neutral, l.planned, text, RulesOf(queryRules))
 		failure = err
 		if correctedAt != 0 {
 			bound.rederived[e] = correctedAt
@@ -71,18 +82,18 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 		return e
 	}
 	for i, c := range l.def.Columns {
-		declared := bindText(c.Default)
+		declared := bindText(c.Default, c.QueryRules)
 		if strings.HasPrefix(c.Default, "(") { // any other constant was converted before it was stored
 			bound.parenthesised[i] = declared
 		}
 		bound.defaults = append(bound.defaults, l.convertedDefault(neutral, i, declared))
-		bound.generated = append(bound.generated, bindText(c.Generated))
+		bound.generated = append(bound.generated, bindText(c.Generated, c.QueryRules))
 		bound.inputs = append(bound.inputs, ordinalsReadBy(bound.generated[i]))
 	}
 	for _, check := range l.def.Checks {
 		var condition expr.Expr
 		if check.Enforced {
-			condition = bindText(check.Expression)
+			condition = bindText(check.Expression, check.QueryRules)
 		}
 		if condition != nil {
 			condition, failure = violation(condition)
@@ -239,12 +250,13 @@ func convert(env *expr.Env, c *sql.Column, b bounds, v any, from sql.Type, rowNu
 }
 
 // enter has env show a row to the table's own expressions, and returns the columns to put back afterwards.
+// The caller sets the Rules of each expression that it evaluates.
 func enter(env *expr.Env, r sql.Row) (outer []any) {
-	outer, env.Columns, env.InTable = env.Columns, slices.Concat([]any{nil}, r), true
+	outer, env.Columns = env.Columns, slices.Concat([]any{nil}, r)
 	return outer
 }
 
-func leave(env *expr.Env, outer []any) { env.Columns, env.InTable = outer, false }
+func leave(env *expr.Env, outer []any) { env.Columns, env.Rules = outer, expr.QueryRules }
 
 // generateIn computes, in place and in the given order, some generated columns of a whole row.
 // A value that does not fit becomes the nearest that does, and the first such is reported.
@@ -267,14 +279,15 @@ func (l *layout) generateNoting(env *expr.Env, r sql.Row, ordinals []int, rowNum
 		env.Drop(keptBytes)
 	}()
 	for _, i := range ordinals {
+		env.Rules = RulesOf(l.def.Columns[i].QueryRules)
 		// A stale table is read as it was, so that an index which is now refused can be dropped.
 		env.ForIndex = bound.forIndex[i] && !(bound.correctedAt > 0 && l.def.Semantics < version.CorrectedValues)
 		env.InUTC = env.ForIndex && (forKeys || !bound.isUnkeyed(i))
-		env.ForSharedIndex = bound.forIndex[i] && l.def.Semantics < version.LatestExpressions
+		env.ForSharedIndex = env.Rules == expr.OldTableRules && bound.forIndex[i] && l.def.Semantics < version.LatestExpressions
 		v, err := bound.generated[i].Eval(env)
 		if err != nil {
 			return nil, err
-		} else if bound.mixes[i] {
+		} else if bound.mixes[i] && env.Rules == expr.OldTableRules {
 			expr.Recheck(env, bound.generated[i])
 		}
 		exact, from := expr.AssignedPadding(bound.generated[i]).Assigned(v, bound.generated[i].Type(), l.schema[i].Type)
@@ -315,12 +328,13 @@ func (l *layout) evalChecksIn(env *expr.Env, r sql.Row, wanted func(expr.Expr) b
 		failure := func() error {
 			return sqlerr.CheckFailed.New("Check constraint '%s' is violated.", l.def.Checks[i].Name)
 		}
+		env.Rules = RulesOf(l.def.Checks[i].QueryRules)
 		violated, err := expr.HoldsOrBlames(env, check, failure)
 		if err != nil {
 			return err
 		} else if violated {
 			return failure()
-		} else if bound.mixes[len(bound.generated)+i] {
+		} else if bound.mixes[len(bound.generated)+i] && env.Rules == expr.OldTableRules {
 			expr.Recheck(env, check)
 		}
 	}

@@ -97,11 +97,11 @@ func describeStale(l *layout, rows uint64) StaleTable {
 // refusedExpressions binds each expression as the table does, since a query is refused for some things that a table may have.
 func (l *layout) refusedExpressions(neutral *sql.Context) (all []StoredExpression) {
 	t := l.def
-	add := func(kind, name, text string) {
+	add := func(kind, name, text string, queryRules bool) {
 		if text == "" {
 			return
 		}
-		if _, err := bind.TableExpression(neutral, l.planned, text); err != nil {
+		if _, err := bind.TableExpression(neutral, l.planned, text, RulesOf(queryRules)); err != nil {
 			all = append(all, StoredExpression{
 				What:  fmt.Sprintf("%s %s of table %s", kind, name, t.Name),
 				Query: fmt.Sprintf("SELECT %s FROM %s", text, quoteName(t.Name)),
@@ -109,14 +109,14 @@ func (l *layout) refusedExpressions(neutral *sql.Context) (all []StoredExpressio
 		}
 	}
 	for _, c := range t.Columns {
-		add("generated column", c.Name, c.Generated)
+		add("generated column", c.Name, c.Generated, c.QueryRules)
 		// A default that is not in parentheses is a constant or the current time.
 		if len(c.Default) > 0 && c.Default[0] == '(' {
-			add("default of column", c.Name, c.Default)
+			add("default of column", c.Name, c.Default, c.QueryRules)
 		}
 	}
 	for _, check := range t.Checks {
-		add("CHECK", check.Name, check.Expression)
+		add("CHECK", check.Name, check.Expression, check.QueryRules)
 	}
 	return all
 }

@@ -73,6 +73,7 @@ func (p *VerifierPart) checkRules(l *layout, key []byte, value kv.Value) {
 	}
 	enter(env, r)
 	for _, i := range rules.checks {
+		env.Rules = RulesOf(l.def.Checks[i].QueryRules)
 		if violated, err := expr.Holds(env, rules.violations[i]); err == nil && violated {
 			p.Violations[fmt.Sprintf("table %s, check %s: rows that break it", l.def.Name, l.def.Checks[i].Name)]++
 		}

@@ -24,9 +24,14 @@ func (t *Table) Generated(ctx *sql.Context, ordinal int) expr.Expr {
 		return nil // an earlier build or a lenient write may have kept a value that a query would not compute: see expr.Recheck
 	} else if l := t.layout; l.isUnconfirmed() && (l.mayHaveChanged(bound, ordinal) || !l.schema[ordinal].Virtual && l.respelled(bound, ordinal) != nil) {
 		return nil // and so may the previous release
+	} else if expr.DiffersFromQuery(ctx, bound.generated[ordinal], t.RulesOf(ordinal)) {
+		return nil
 	}
 	return bound.generated[ordinal]
 }
+
+// RulesOf implements plan.Generator.
+func (t *Table) RulesOf(ordinal int) expr.Rules { return RulesOf(t.Table.Columns[ordinal].QueryRules) }
 
 // Unkeyed implements plan.Generator.
 func (t *Table) Unkeyed(ctx *sql.Context) []int {

@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/wire"
@@ -34,6 +37,20 @@ func init() {
 // A session called user@db logs in as that user, with the password p.
 func TestScripts(t *testing.T) {
 	forEachScenario(t, func(string) bool { return true }, runScript)
+}
+
+// TestScriptsBeforeTheUpgrade plays scenarios to a cluster that may yet roll back to release 0.4.0, whose tables' expressions have the old rules.
+func TestScriptsBeforeTheUpgrade(t *testing.T) {
+	forEachScenarioIn(t, "testdata/before-0.5.0/*.txt", func(string) bool { return true }, func(t *testing.T, script string) {
+		env := dbtest.NewEnv(t, simstore.NewMemory())
+		env.Version = new(version.Gate)
+		env.Version.Raise(version.Release040)
+		r := &rig{t: t}
+		r.engine, r.node = sqltest.NewEngineIn(t, env)
+		r.listen(wire.Config{Engine: r.engine})
+		r.dial("root@/").must("create database d")
+		runScriptOn(t, r, script)
+	})
 }
 
 // TestMySQLMeetsTheExpectationsThatAreSaidToBeIts plays as-in-mysql.txt to MySQL.
