@@ -22,12 +22,12 @@ func (p *Process) backupCommands() map[string]session.Command {
 	return map[string]session.Command{
 		"backup": {Args: 2, Optional: 2, Run: p.withMark(1, p.backup),
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "until", "periods", "copied_bytes", "mark"}},
-		"recover": {Args: 3, Optional: 3, Run: p.withURL(1, p.logged("recover", p.recoverDatabase)),
+		"recover": {Args: 3, Optional: 3, Run: p.withURL(1, p.recoverDatabase),
 			Columns: []string{"name", "id", "last_commit", "last_commit_time", "source_id", "lost", "grants"}},
 		"backup_accounts":   {Args: 1, Optional: 2, Columns: []string{"name", "id", "mark"}, Run: p.withMark(0, p.backupAccounts)},
 		"backup_departures": {Args: 2, Columns: []string{"name", "id", "until", "mark"}, Run: p.withMark(1, p.departures)},
 		"backup_last_round": {Args: 4, Columns: []string{"obstacle", "mark"}, Run: p.withMark(1, p.lastRound)},
-		"recover_accounts":  {Args: 1, Optional: 3, Columns: []string{"json"}, Run: p.withURL(0, p.logged("recover_accounts", p.recoverAccounts))},
+		"recover_accounts":  {Args: 1, Optional: 3, Columns: []string{"json"}, Run: p.withURL(0, p.recoverAccounts)},
 		"backup_progress": {Args: 2, Columns: progress, Run: p.withURL(1, func(ctx context.Context, args []string) ([][]string, error) {
 			return progressRow(p.lifecycleManager.BackupProgress(ctx, args[0], args[1]))
 		})},
@@ -55,10 +55,11 @@ func (p *Process) openOtherStore(ctx context.Context, url string) (objstore.Buck
 	return bucket, err
 }
 
-// withURL opens the store that an argument names before anything can log that, since one that is refused may hold a secret.
+// withURL first opens the store that an argument names. A URL that is refused may hold a secret, and so is kept out of the log.
 func (p *Process) withURL(argument int, run procedure) procedure {
 	return coded(func(ctx context.Context, args []string) ([][]string, error) {
 		if _, err := p.lifecycleManager.Env.Stores.At(ctx, args[argument]); err != nil {
+			args[argument] = "(refused)"
 			return nil, sqlerr.WrongArguments.New("%v", err)
 		}
 		rows, err := run(ctx, args)

@@ -18,7 +18,8 @@ const (
 	digestMark  = " #"
 	digestBytes = 8 // of hexadecimal
 	// maxHashedBytes bounds the memory that a fingerprint takes to make, which nothing counts.
-	maxHashedBytes = 256 << 10
+	maxHashedBytes   = 256 << 10
+	maxRedactedBytes = 64 << 10
 )
 
 // Shape returns the statement's text with no literals and no comments, in one spelling, and with its
@@ -45,7 +46,7 @@ func (s *Statement) Fingerprint() string {
 		text = strings.TrimSuffix(s.Text, s.Rows.text) + "(?)"
 	}
 	whole := s.render(text, false, maxHashedBytes)
-	shape := cutShort(whole)
+	shape := cutShort(whole, MaxShapeBytes)
 	if len(whole) > MaxShapeBytes {
 		shape += fmt.Sprintf("%s%08x", digestMark, crc32.ChecksumIEEE(whole))
 	}
@@ -55,12 +56,14 @@ func (s *Statement) Fingerprint() string {
 	return shape
 }
 
-// Redacted is Shape for a log of who did what. It keeps the case of names.
-func (s *Statement) Redacted() string { return cutShort(s.render(s.Text, true, MaxShapeBytes)) }
+// Redacted is Shape for a log of who did what. It keeps the case of names, and is far slower to cut a list of them short.
+func (s *Statement) Redacted() string {
+	return cutShort(s.render(s.Text, true, maxRedactedBytes), maxRedactedBytes)
+}
 
-func cutShort(shape []byte) string {
-	if len(shape) > MaxShapeBytes {
-		return strings.ToValidUTF8(string(shape[:MaxShapeBytes]), "?") + cutMark
+func cutShort(shape []byte, limit int) string {
+	if len(shape) > limit {
+		return strings.ToValidUTF8(string(shape[:limit]), "?") + cutMark
 	}
 	return strings.ToValidUTF8(string(shape), "?")
 }
@@ -68,12 +71,12 @@ func cutShort(shape []byte) string {
 // render stops once it has more than limit bytes.
 func (s *Statement) render(text string, keepsCase bool, limit int) []byte {
 	l, w := newLexer(text, s.origin.options()), shapeWriter{keepsCase: keepsCase}
-	// In a statement on accounts, whatever follows these words may be a password, however it is quoted, up to the next account.
+	// In a statement on accounts, whatever follows IDENTIFIED or PASSWORD may be a password, however it is quoted, up to the next account or clause.
 	secret := false
 	for t, ok := l.next(); ok && len(w.out) <= limit; t, ok = l.next() {
 		isLiteral := t.Kind == String || t.Kind == Number || t.Kind == Bytes || t.Kind == Unclosed || t.Is("?")
 		switch {
-		case s.Kind == Account && secret && !t.Is(","):
+		case s.Kind == Account && secret && !t.Is(",", "default", "require", "account", "retain", "discard"):
 			continue
 		case s.Kind == Account && t.Is("identified", "password"):
 			w.write(t)

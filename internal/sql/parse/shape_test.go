@@ -55,9 +55,12 @@ func TestShapesAreBounded(t *testing.T) {
 
 func TestRedactedNamesAccountsButNoPasswords(t *testing.T) {
 	for text, want := range map[string]string{
-		"CREATE USER 'Ann'@'%' IDENTIFIED BY 'se,cret', bob identified by \"secret\"": "CREATE USER 'Ann'@'%' IDENTIFIED ..., bob identified ...",
-		"alter user root identified with caching_sha2_password by 'secret'":           "alter user root identified ...",
-		"GRANT SELECT, INSERT ON shop.* TO 'app'@'10.%'":                              "GRANT SELECT, INSERT ON shop.* TO 'app'@'10.%'",
+		"CREATE USER 'Ann'@'%' IDENTIFIED BY 'se,cret', bob identified by \"secret\"":  "CREATE USER 'Ann'@'%' IDENTIFIED ..., bob identified ...",
+		"alter user root identified with caching_sha2_password by 'secret'":            "alter user root identified ...",
+		"CREATE USER eve IDENTIFIED BY 'default' DEFAULT ROLE dba REQUIRE SSL":         "CREATE USER eve IDENTIFIED ... DEFAULT ROLE dba REQUIRE SSL",
+		"ALTER USER eve IDENTIFIED BY 'secret' RETAIN CURRENT PASSWORD ACCOUNT UNLOCK": "ALTER USER eve IDENTIFIED ... RETAIN CURRENT PASSWORD ... ACCOUNT UNLOCK",
+		"GRANT SUPER ON *.* TO " + strings.Repeat("ann, ", 500) + "eve":                "GRANT SUPER ON *.* TO " + strings.Repeat("ann, ", 500) + "eve",
+		"GRANT SELECT, INSERT ON shop.* TO 'app'@'10.%'":                               "GRANT SELECT, INSERT ON shop.* TO 'app'@'10.%'",
 	} {
 		st, err := ParseOne(text, sqlparser.ParserOptions{})
 		if err != nil {
