@@ -25,6 +25,12 @@ groups:
         annotations:
           summary: "The store has not answered {{ $labels.instance }} for {{ $value | humanizeDuration }}"
 
+      - alert: VarveStoreNotAtomic
+        expr: varve_store_not_atomic == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped committing, because the store let two creates of one name win"
+
       - alert: VarveCommitsFailing
         # A failover fails a moment's commits, which this lets pass.
         expr: sum by (instance) (rate(varve_commit_failures_total[1m])) > 0

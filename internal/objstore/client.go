@@ -57,6 +57,7 @@ type Client struct {
 	rejections   *rejections
 	misses       *missCounts
 	stragglers   *stragglers
+	atomicity    *atomicity
 	clock        *clock.Checked
 	witness      *clock.Witness
 	syncTurn     chan struct{} // held while asking the store for the time
@@ -76,6 +77,7 @@ func NewClient(b Bucket, cfg Config) *Client {
 		readStall: &silence{start: time.Now()}, badReads: &silence{start: time.Now()}, throttledAt: new(atomic.Pointer[time.Time]),
 		rejections: &rejections{patience: cfg.RejectionPatience, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))},
 		clock:      clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
+		atomicity: &atomicity{created: make(chan struct{}, 1)},
 	}
 	c.witness = c.newWitness()
 	return c

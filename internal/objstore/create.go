@@ -57,7 +57,12 @@ var errNotReadBack = errors.New("the name is taken, but its object was not read 
 func (c *Client) createRequest(ctx context.Context, name string, data []byte) *request {
 	return &request{
 		kind: kindCreate, name: name, bytes: int64(len(data)), priority: PriorityOf(ctx),
-		call: func(ctx context.Context) reply { return reply{err: c.bucket.Create(ctx, name, data)} },
+		call: func(ctx context.Context) reply {
+			if err := c.atomicity.admit(name); err != nil {
+				return reply{err: err}
+			}
+			return reply{err: c.bucket.Create(ctx, name, data)}
+		},
 	}
 }
 

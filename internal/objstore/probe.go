@@ -19,9 +19,9 @@ const (
 	probePrefix = "probe/"
 	probeNames  = 4
 	probeRacers = 8 // for each name
-	// probeQuorum is how many racers must hear an answer. Waiting for all would
-	// make every start as slow as the store's slowest request.
-	probeQuorum = probeNames * probeRacers * 3 / 4
+	// probeQuorum is how many of those must hear an answer, on average. Waiting for all
+	// would make every start as slow as the store's slowest request.
+	probeQuorum = probeRacers * 3 / 4
 	// probeLitterAge is when no create of a probe's name can still be on its way.
 	probeLitterAge = time.Hour
 	// probeCleanupTime bounds the cleaning up, which a later probe can finish.
@@ -43,23 +43,31 @@ func ProbeName() string { return fmt.Sprintf("%s%d-%s", probePrefix, time.Now().
 // unless each name had one winner. It takes about two round trips, and rides
 // out faults until ctx ends. Passing is evidence, not proof.
 func (c *Client) Probe(ctx context.Context) error {
+	races, err := c.probe(ctx, probeNames)
+	for _, r := range races {
+		if r.won > 1 || r.won == 0 && !r.unsure && r.lost == probeRacers {
+			err = fmt.Errorf("%w: %d of %d racing creates won", ErrNotAtomic, r.won, probeRacers)
+		}
+	}
+	return err
+}
+
+// probe races the creates of some new names, and cleans up. The races are as far as they got, even after an error.
+func (c *Client) probe(ctx context.Context, names int) ([]race, error) {
 	ctx = WithPriority(ctx, PriorityLog)
-	races := make([]race, probeNames)
+	races := make([]race, names)
 	for i := range races {
 		races[i].name = ProbeName()
 	}
 	litter, err := c.runRaces(ctx, races)
 	for _, r := range races {
-		if r.won > 1 || r.won == 0 && !r.unsure && r.lost == probeRacers {
-			err = fmt.Errorf("%w: %d of %d racing creates won", ErrNotAtomic, r.won, probeRacers)
-		}
 		// A late create would bring a deleted name back, and so use it twice.
 		if r.won > 0 && !r.unsure {
 			litter = append(litter, r.name)
 		}
 	}
 	c.discard(ctx, litter)
-	return err
+	return races, err
 }
 
 func (c *Client) discard(ctx context.Context, litter []string) {
@@ -82,8 +90,8 @@ func (c *Client) runRaces(ctx context.Context, races []race) (litter []string, e
 
 	start := time.Now()
 	results := make(chan result)
-	for i := range probeNames * probeRacers {
-		race := &races[i%probeNames]
+	for i := range len(races) * probeRacers {
+		race := &races[i%len(races)]
 		r := c.createRequest(ctx, race.name, fmt.Appendf(nil, "racer %d\n", i))
 		r.crowd = true
 		go func() {
@@ -91,8 +99,8 @@ func (c *Client) runRaces(ctx context.Context, races []race) (litter []string, e
 			results <- result{race, err, r.failures > 0}
 		}()
 	}
-	answers := 0
-	for range probeNames * probeRacers {
+	answers, quorum := 0, len(races)*probeQuorum
+	for range len(races) * probeRacers {
 		got := <-results
 		got.race.unsure = got.race.unsure || got.unsure
 		switch {
@@ -101,14 +109,14 @@ func (c *Client) runRaces(ctx context.Context, races []race) (litter []string, e
 		case errors.Is(got.err, ErrExists):
 			got.race.lost++
 		default:
-			if err == nil && answers < probeQuorum {
+			if err == nil && answers < quorum {
 				err = fmt.Errorf("probing the store: %w", got.err)
 				cancel()
 			}
 			continue
 		}
 		answers++
-		if answers == probeQuorum {
+		if answers == quorum {
 			grace := time.AfterFunc(max(time.Since(start), soonestHedge), cancel)
 			defer grace.Stop()
 		}

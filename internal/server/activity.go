@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -45,19 +44,11 @@ func (p *Process) activity(ctx context.Context, request activity.Request) (repor
 }
 
 // forgetDropped keeps the statistics of databases that are gone from piling up.
-func (p *Process) forgetDropped() {
-	ctx, stop := context.WithCancel(context.Background())
-	var sweeper sync.WaitGroup
-	p.onClose(func() {
-		stop()
-		sweeper.Wait()
-	})
-	sweeper.Go(func() {
-		for clock.Sleep(ctx, time.Minute) == nil {
-			names := p.databaseNames()
-			p.engine.Recorder().Forget(func(id base.DatabaseID) bool { return names[id] != "" })
-		}
-	})
+func (p *Process) forgetDropped(ctx context.Context) {
+	for clock.Sleep(ctx, time.Minute) == nil {
+		names := p.databaseNames()
+		p.engine.Recorder().Forget(func(id base.DatabaseID) bool { return names[id] != "" })
+	}
 }
 
 // top is the procedure behind varve top. Its arguments are a database or "", and the most rows in a list.

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -167,7 +168,7 @@ func Start(ctx context.Context, cfg Config) (*Process, error) {
 	if !cfg.TrustClock {
 		p.onClose(p.store.Clock().Convene(p.store.Witness()))
 	}
-	p.startSilenceProbe()
+	p.inBackground(p.probeInSilence)
 	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
 	p.logins = account.NewThrottle(p.cfg.Logger)
 	if err := p.start(ctx); err != nil {
@@ -201,6 +202,17 @@ func (p *Process) Ousted() context.Context {
 }
 
 func (p *Process) onClose(closer func()) { p.closers = append(p.closers, closer) }
+
+// inBackground runs a task until the node closes, which waits for it to return.
+func (p *Process) inBackground(task func(context.Context)) {
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { task(ctx) })
+	p.onClose(func() {
+		stop()
+		running.Wait()
+	})
+}
 
 func (p *Process) start(ctx context.Context) error {
 	shares, err := divideMemory(p.cfg)
@@ -285,6 +297,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	if err := p.awaitStore(ctx, env); err != nil {
 		return err
 	}
+	p.inBackground(p.watchAtomicity)
 	nodeCfg := hosting.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter, Wake: p.wake}
 	if len(cfg.Cluster.Etcd.Endpoints) == 0 {
 		if err := p.checkAddress(ctx, false, nil); err != nil {
@@ -500,7 +513,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.onClose(p.engine.Close)
 	p.engine.Feeds().Forks = (&address.ForkReader{Store: p.store}).Read
 	p.hasSQL.Store(true)
-	p.forgetDropped()
+	p.inBackground(p.forgetDropped)
 	watching, stop := context.WithCancel(context.Background())
 	go watchMemory(watching, p.engine.Thin, func() { shed(p.engine, p.lifecycleManager.Env.Overdrawn()) })
 	p.onClose(stop)

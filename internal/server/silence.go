@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -13,20 +12,13 @@ import (
 
 const silenceToProbe = time.Second
 
-// startSilenceProbe asks the store for something small whenever it has fallen silent. The answer tells the
+// probeInSilence asks the store for something small whenever it has fallen silent. The answer tells the
 // client that the link is narrow, not dead, so that it gives large requests longer.
-func (p *Process) startSilenceProbe() {
-	ctx, stop := context.WithCancel(objstore.WithPriority(context.Background(), objstore.PriorityLog))
-	var prober sync.WaitGroup
-	prober.Go(func() {
-		for clock.Sleep(ctx, silenceToProbe/2) == nil {
-			if p.store.Silence() > silenceToProbe {
-				_, _ = p.store.List(ctx, layout.ManifestPrefix(base.SystemDatabase), "", 1) // it is the answer that counts
-			}
+func (p *Process) probeInSilence(ctx context.Context) {
+	ctx = objstore.WithPriority(ctx, objstore.PriorityLog)
+	for clock.Sleep(ctx, silenceToProbe/2) == nil {
+		if p.store.Silence() > silenceToProbe {
+			_, _ = p.store.List(ctx, layout.ManifestPrefix(base.SystemDatabase), "", 1) // it is the answer that counts
 		}
-	})
-	p.onClose(func() {
-		stop()
-		prober.Wait()
-	})
+	}
 }

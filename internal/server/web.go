@@ -54,7 +54,7 @@ func (p *Process) newWeb() (*http.Server, *http.ServeMux) {
 
 // canServe reports whether a load balancer should send clients here.
 func (p *Process) canServe() bool {
-	return p.ready.Load() && !p.displaced.Load() && !p.system.ShutOut() && !p.clockDisputed() && (p.cluster == nil || !p.cluster.Unfit())
+	return p.ready.Load() && !p.displaced.Load() && !p.system.ShutOut() && !p.clockDisputed() && !p.store.NotAtomic() && (p.cluster == nil || !p.cluster.Unfit())
 }
 
 // serveWeb speaks HTTP, and on the same port HTTPS if the node has a certificate.
