@@ -47,7 +47,7 @@ type serveOptions struct {
 }
 
 func newServeCommand() *cobra.Command {
-	options := serveOptions{Config: server.Config{CacheBytes: 200 << 30, SpillBytes: server.DefaultSpillBytes, MemoryBytes: 8 << 30, Options: db.Options{Pace: wal.DefaultPace}}}
+	options := serveOptions{Config: server.Config{MemoryBytes: 8 << 30, Options: db.Options{Pace: wal.DefaultPace}}}
 	cmd := &cobra.Command{
 		Use:   "serve --store URL",
 		Short: "Serve a store's databases to MySQL clients",
@@ -85,12 +85,12 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	// Gain: a page that memory has lost is read from disk, not from the store: 16 µs if the kernel has it cached,
 	// against 50-200 ms (the cache alone, on an earlier build). Large sorts, groups and joins spill there, instead of
 	// failing with 3170. No run compares a whole node with and without it.
-	// Off because only the operator knows which disk has room for --cache-size. The image and the systemd unit set it.
+	// Off because only the operator knows which disk is meant for it. The image and the systemd unit set it.
 	// Turn it on on every production node.
 	// Journal: journal/cache.md, and journal/executor.md for spilling.
 	flags.StringVar(&options.CacheDir, "cache-dir", "", "`directory` of the disk cache (default none)")
-	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "most that the disk cache may take")
-	flags.Var((*byteSize)(&options.SpillBytes), "spill-size", "most that the temporary files of sorts and joins may take under --cache-dir; one database gets half")
+	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "most that the disk cache may take; by default two thirds of the room under --cache-dir, up to 200GiB")
+	flags.Var((*byteSize)(&options.SpillBytes), "spill-size", "most that the temporary files of sorts and joins may take under --cache-dir; one database gets half; by default a third of the cache's default, up to 64GiB")
 	flags.Var((*byteSize)(&options.MemoryBytes), "memory", "memory to stay within, caches included")
 	flags.DurationVar(&options.Options.Lease, "lease", 2*time.Second, "how long reads go on without the store, on a node that has a peer, and so how long a failover waits")
 	options.Retention = system.DefaultRetention
@@ -289,8 +289,13 @@ func (r *retentionFlag) Set(text string) error {
 // byteSize is a flag such as 8GiB.
 type byteSize int64
 
-func (b *byteSize) Type() string   { return "size" }
-func (b *byteSize) String() string { return humanize.IBytes(uint64(*b)) }
+func (b *byteSize) Type() string { return "size" }
+func (b *byteSize) String() string {
+	if *b == 0 {
+		return "0" // which the help does not show as a default
+	}
+	return humanize.IBytes(uint64(*b))
+}
 
 func (b *byteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)

@@ -1,11 +1,9 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/varvedb/varve/internal/engine/cache"
-	"github.com/varvedb/varve/internal/sql/spill"
 )
 
 // MinMemoryBytes is the least that a node can be given.
@@ -57,17 +54,6 @@ func spareForPackets(memoryBytes int64) func() int64 {
 func packetLoan(memoryBytes, liveBytes int64) int64 {
 	const budgets, copies = 2, 4 // of a packet that holds a statement as text
 	return max(memoryBytes-max(memoryBytes/5, 1<<30)-liveBytes, 0) / (budgets * copies)
-}
-
-// DefaultSpillBytes bounds the temporary files of a node's statements.
-const DefaultSpillBytes = 64 << 30
-
-// openSpill returns nil for a node that has no disk.
-func openSpill(cfg Config) *spill.Dir {
-	if cfg.CacheDir == "" {
-		return nil
-	}
-	return spill.Open(filepath.Join(cfg.CacheDir, "spill"), cmp.Or(cfg.SpillBytes, DefaultSpillBytes))
 }
 
 // TuneRuntime fits the garbage collector to --memory, unless GOMEMLIMIT or GOGC

@@ -61,7 +61,7 @@ type Config struct {
 	Bucket       objstore.Bucket
 	Listen, HTTP string
 	CacheDir     string
-	CacheBytes   int64
+	CacheBytes   int64 // zero, as for the next, fits it to the disk
 	SpillBytes   int64 // under CacheDir too, beside the cache
 	MemoryBytes  int64
 	RacedReads   uint // extra GETs a second for each database
@@ -160,6 +160,7 @@ const rejectionPatience = 5 * time.Minute
 func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
 	cfg.Options.Sizes.Partition = catalog.Partition
+	cfg.fitDisk()
 	p := &Process{cfg: cfg, clockWanted: make(chan struct{}, 1)}
 	p.store = objstore.NewClient(cfg.Bucket, objstore.Config{
 		Clock: cfg.Clock, RacedReads: float64(cfg.RacedReads), RejectionPatience: rejectionPatience, Logger: cfg.Logger,

@@ -56,6 +56,10 @@ func (d *directory) claim() ([]file, error) {
 			return nil, err
 		}
 	}
+	return d.list()
+}
+
+func (d *directory) list() ([]file, error) {
 	entries, err := os.ReadDir(d.path)
 	if err != nil {
 		return nil, err
