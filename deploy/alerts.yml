@@ -149,6 +149,12 @@ groups:
         annotations:
           summary: "An account is held off, because nodes died while running its statements"
 
+      - alert: VarveCertificateExpiring
+        expr: varve_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate that {{ $labels.instance }} shows to {{ $labels.use }} expires within a week"
+
       - alert: VarveLoginsFailing
         expr: rate(varve_login_failures_total[5m]) > 0.5
         for: 5m

@@ -122,7 +122,7 @@ spec:
             failureThreshold: 3
           lifecycle:
             preStop: # unlike SIGTERM, this waits for the new owners' caches to warm
-              exec: {command: [/usr/local/bin/varve, drain]}
+              exec: {command: [/usr/local/bin/varve, drain, --tls-skip-verify]} # no certificate names 127.0.0.1
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -1,20 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/varvedb/varve/internal/base/certificate"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/tool/watched"
 )
@@ -24,7 +27,8 @@ const passwordVariable = "VARVE_PASSWORD"
 // adminOptions says how an administrative command reaches a node. Each command
 // is a procedure there, which any MySQL client could call as well.
 type adminOptions struct {
-	server, user, tlsCA string
+	server, user string
+	trust        certificate.Trust
 }
 
 // adminCommand completes a command that calls a node's procedures.
@@ -33,12 +37,7 @@ func adminCommand(cmd *cobra.Command, run func(admin adminOptions, args []string
 	flags := cmd.Flags()
 	flags.StringVar(&admin.server, "server", "127.0.0.1:3306", "MySQL `address` of any node")
 	flags.StringVar(&admin.user, "user", account.Root, "`account` to log in as, which for most commands needs SUPER; its password is $"+passwordVariable+", or for root $"+rootPasswordVariable)
-	// Gain: the command logs in only to a node that proves who it is. Otherwise it uses TLS if that is offered, and
-	// checks nothing. Not measured.
-	// Off because nodes have no certificate by default, and only the operator knows who signs theirs.
-	// Turn it on whenever the node has --tls-cert and is reached over a network.
-	// Journal: none; docs/security.md covers TLS on the node.
-	flags.StringVar(&admin.tlsCA, "tls-ca", "", "PEM `file` of authorities: insist on TLS, and check the node's certificate")
+	addTrustFlags(flags, &admin.trust)
 	asJSON := jsonFlag(cmd)
 	admin.addCompletions(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -49,6 +48,32 @@ func adminCommand(cmd *cobra.Command, run func(admin adminOptions, args []string
 		return printResult(cmd, *asJSON, result, text)
 	}
 	return cmd
+}
+
+func addTrustFlags(flags *pflag.FlagSet, trust *certificate.Trust) {
+	// Gain: the command logs in only to a node that proves who it is. Otherwise an impostor can pose as a node that has no certificate. Not measured.
+	// Off because nodes have no certificate by default, and only the operator knows who signs theirs.
+	// Turn it on whenever the node has --tls-cert and is reached over a network.
+	// Journal: journal/bugs/certificates-went-unchecked.md.
+	flags.StringVar(&trust.AuthoritiesFile, "tls-ca", "", "PEM `file` of the authorities that sign the node's certificate, which it must then have; by default, this machine's")
+	// Gain: a node can be reached at an address that its certificate does not name. Not measured.
+	// Off because an impostor would get the password.
+	// Turn it on only for a node on this machine.
+	// Journal: journal/bugs/certificates-went-unchecked.md.
+	flags.BoolVar(&trust.SkipVerify, "tls-skip-verify", false, "accept any certificate; safe only for a node on this machine")
+}
+
+// tlsConfig returns the settings for a connection to a node's address.
+func tlsConfig(trust certificate.Trust, server string) (*tls.Config, error) {
+	host, _, err := net.SplitHostPort(server)
+	if err != nil {
+		host = server // the driver adds the usual port
+	}
+	config, err := trust.Config(cmp.Or(host, "localhost"))
+	if err != nil {
+		return nil, usageError("--tls-ca: %w", err)
+	}
+	return config, nil
 }
 
 func requiredFlag(cmd *cobra.Command, name, usage string) *string {
@@ -110,7 +135,7 @@ func (o adminOptions) logIn(ctx context.Context, pool *sql.DB) error {
 	limited, cancel := context.WithTimeout(ctx, watched.LogInLimit)
 	defer cancel()
 	err := pool.PingContext(limited)
-	if _, answered := errors.AsType[*mysql.MySQLError](err); err == nil || answered || ctx.Err() != nil {
+	if _, answered := errors.AsType[*mysql.MySQLError](err); err == nil || answered || isUntrusted(err) || ctx.Err() != nil {
 		return err
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
@@ -134,13 +159,11 @@ func (o adminOptions) connect(settings map[string]string) (*sql.DB, error) {
 	cfg.Params = settings
 	cfg.Net, cfg.Addr, cfg.Logger = "tcp", o.server, &mysql.NopLogger{}
 	cfg.User, cfg.Passwd = o.user, o.password()
-	cfg.TLSConfig, cfg.MaxAllowedPacket = "preferred", math.MaxInt32 // the server has its own limit
-	if o.tlsCA != "" {
-		authorities, err := loadAuthorities(o.tlsCA)
-		if err != nil {
-			return nil, usageError("--tls-ca: %w", err)
-		}
-		cfg.TLS = &tls.Config{RootCAs: authorities}
+	cfg.MaxAllowedPacket = math.MaxInt32 // the server has its own limit
+	cfg.AllowFallbackToPlaintext = o.trust.AllowsPlaintext()
+	var err error
+	if cfg.TLS, err = tlsConfig(o.trust, o.server); err != nil {
+		return nil, err
 	}
 	connector, err := watched.Connector(cfg)
 	if err != nil {
@@ -156,18 +179,6 @@ func (o adminOptions) password() string {
 		return os.Getenv(rootPasswordVariable)
 	}
 	return password
-}
-
-func loadAuthorities(path string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(data) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return pool, nil
 }
 
 func jsonFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("json", false, "print JSON") }

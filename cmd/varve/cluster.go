@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/varvedb/varve/internal/base/certificate"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/nameserver"
 	"github.com/varvedb/varve/internal/cluster/rpc"
@@ -123,12 +124,12 @@ func (o clusterOptions) loadEtcdTLS(pairs *keyPairs) (config *tls.Config, err er
 	}
 	config = new(tls.Config)
 	if o.etcdCA != "" {
-		if config.RootCAs, err = loadAuthorities(o.etcdCA); err != nil {
+		if config.RootCAs, err = certificate.LoadAuthorities(o.etcdCA); err != nil {
 			return nil, err
 		}
 	}
 	if o.etcdCert != "" || o.etcdKey != "" {
-		pair, err := pairs.load(o.etcdCert, o.etcdKey)
+		pair, err := pairs.load("etcd", o.etcdCert, o.etcdKey)
 		if err != nil {
 			return nil, fmt.Errorf("--etcd-cert and --etcd-key: %w", err)
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -75,6 +76,8 @@ func classify(err error) failure {
 		return failure{errors.New("interrupted"), exitInterrupted, ""}
 	case errors.Is(err, objstore.ErrRejected):
 		return failure{err, exitDenied, askDoctor}
+	case isUntrusted(err):
+		return failure{err, exitDenied, "No password was sent. Give the authority that signed the certificate with --tls-ca, or ?tls-ca=FILE for a source, and use an address that the certificate names."}
 	case errors.Is(err, mysql.ErrInvalidConn):
 		return failure{err, exitUnknown, lookFirst}
 	case errors.Is(err, syscall.EADDRINUSE):
@@ -85,6 +88,12 @@ func classify(err error) failure {
 		return failure{err, exitUnavailable, ""}
 	}
 	return failure{err, exitFailed, ""}
+}
+
+// isUntrusted reports whether a server has failed to prove who it is.
+func isUntrusted(err error) bool {
+	_, refused := errors.AsType[*tls.CertificateVerificationError](err)
+	return refused || errors.Is(err, mysql.ErrNoTLS)
 }
 
 // classifyAnswer goes by the codes of docs/errors.md.

@@ -194,6 +194,7 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 		return err
 	}
 	cfg.Cluster.CrashReporter = crashReporter
+	cfg.CertificateExpiries = pairs.expiries
 	pairs.reloadOnHangup(ctx, cfg.Logger)
 	if cfg.Bucket, err = openStore(ctx, options.store); err != nil {
 		return err
@@ -265,7 +266,7 @@ func (o serveOptions) loadTLS(pairs *keyPairs) (*tls.Config, error) {
 	if o.tlsCert == "" || o.tlsKey == "" {
 		return nil, usageError("TLS needs both --tls-cert and --tls-key")
 	}
-	pair, err := pairs.load(o.tlsCert, o.tlsKey)
+	pair, err := pairs.load("clients", o.tlsCert, o.tlsKey)
 	if err != nil {
 		return nil, err
 	}

@@ -65,6 +65,9 @@ func (p *Process) collect(out chan<- prometheus.Metric, mayName bool) {
 	s.Gauge("open_databases", "Databases open on this node, the system database included.", float64(p.node.Len()))
 	s.Gauge("memory_limit_bytes", "The node's --memory.", float64(p.cfg.MemoryBytes))
 	s.Gauge("connections_limit", "The node's --max-connections.", float64(p.cfg.MaxConnections))
+	if p.cfg.CertificateExpiries != nil {
+		s.Times("certificate_expiry_timestamp_seconds", "When the certificate that the node shows to clients, or to etcd, expires.", "use", p.cfg.CertificateExpiries())
+	}
 
 	objects, bytes := p.lifecycleManager.Deleted()
 	s.Counter("collected_objects_total", "Objects that the collector has deleted.", float64(objects))

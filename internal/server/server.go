@@ -78,10 +78,12 @@ type Config struct {
 	// Off by default: see --backup-stores in cmd/varve/serve.go.
 	BackupStores []string
 
-	RootPassword   string // for a new store
-	TLS            *tls.Config
-	RequireTLS     bool
-	MaxConnections int
+	RootPassword string // for a new store
+	TLS          *tls.Config
+	RequireTLS   bool
+	// CertificateExpiries, if it is not nil, returns when each of the node's certificates expires, by whom it is shown to.
+	CertificateExpiries func() map[string]time.Time
+	MaxConnections      int
 	// MaxPerDatabase bounds the sessions on one database, forwarded ones included.
 	MaxPerDatabase int
 	// QueueHotRows turns load shedding off in the databases that this node serves.

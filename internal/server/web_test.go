@@ -203,7 +203,9 @@ func TestPaceReachesTheLog(t *testing.T) {
 }
 
 func TestAlertsAndTheGuideMatchTheMetrics(t *testing.T) {
-	p, err := start(t.Context(), t, simstore.NewMemory(), "127.0.0.1:0", "")
+	cfg := config(simstore.NewMemory(), "127.0.0.1:0", "")
+	cfg.CertificateExpiries = func() map[string]time.Time { return map[string]time.Time{"clients": time.Now()} }
+	p, err := startWith(t.Context(), t, cfg)
 	must(t, err)
 	must(t, exec(p, "root", "create database d; create table d.t (id int)"))
 	_, metrics := get(t, site(p)+"/metrics", "root:")

@@ -49,6 +49,13 @@ func (s Series) Flag(name, help string, set bool) {
 	s.Gauge(name, help, value)
 }
 
+// Times sends a gauge of Unix time for each value of a label.
+func (s Series) Times(name, help, label string, times map[string]time.Time) {
+	for key, at := range times {
+		s.with(label, key).Gauge(name, help, float64(at.Unix()))
+	}
+}
+
 func (s Series) counters(name, help, label string, values map[string]int64) {
 	for key, value := range values {
 		s.with(label, key).Counter(name, help, float64(value))

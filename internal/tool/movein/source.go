@@ -3,20 +3,18 @@ package movein
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"database/sql"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
 
+	"github.com/varvedb/varve/internal/base/certificate"
 	"github.com/varvedb/varve/internal/sql/inbound"
 	"github.com/varvedb/varve/internal/tool/watched"
 )
@@ -57,23 +55,18 @@ func parseURL(from, password string) (*mysql.Config, error) {
 		return nil, ErrBadURL
 	}
 	options := u.Query()
-	authorities := options.Get("tls-ca")
+	trust := certificate.Trust{AuthoritiesFile: options.Get("tls-ca"), SkipVerify: options.Get("tls-skip-verify") == "true"}
 	options.Del("tls-ca")
+	options.Del("tls-skip-verify")
 	if _, hasPassword := u.User.Password(); hasPassword || u.Scheme != "mysql" || u.User.Username() == "" || u.Hostname() == "" || len(u.Path) < 2 || len(options) > 0 {
 		return nil, ErrBadURL
 	}
 	login := mysql.NewConfig()
 	login.Net, login.Addr, login.Timeout = "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "3306")), 10*time.Second
 	login.User, login.Passwd, login.DBName, login.Logger = u.User.Username(), password, u.Path[1:], &mysql.NopLogger{}
-	// As with --tls-ca, TLS is otherwise used if it is offered, and nothing is checked.
-	login.TLS = &tls.Config{ServerName: u.Hostname(), InsecureSkipVerify: authorities == "", RootCAs: x509.NewCertPool()}
-	login.AllowFallbackToPlaintext = authorities == ""
-	if authorities != "" {
-		if pem, err := os.ReadFile(authorities); !login.TLS.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, cmp.Or(err, fmt.Errorf("%s holds no PEM certificate", authorities))
-		}
-	}
-	return login, nil
+	login.AllowFallbackToPlaintext = trust.AllowsPlaintext()
+	login.TLS, err = trust.Config(u.Hostname())
+	return login, err
 }
 
 func openSource(ctx context.Context, from, password string) (_ *source, err error) {
