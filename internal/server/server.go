@@ -324,6 +324,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	p.startStatus()
 	p.addAdminPages(mux)
 	p.followPaces()
+	p.inBackground(p.purgeDropped)
 	return nil
 }
 

@@ -29,7 +29,8 @@ type disk struct {
 	bufferBytes  int64
 	leastCharge  int64
 
-	wake    chan struct{} // a segment was sealed
+	wake    chan struct{}       // a segment was sealed
+	chores  chan func(*flusher) // see onFlusher
 	closing chan struct{}
 	stopped chan struct{} // the flusher has returned
 
@@ -57,6 +58,7 @@ func openDisk(v volume, cfg Config, memory *memory, roles *roles, logger *slog.L
 		bufferBytes:  min(cfg.DiskBytes, maxBufferBytes),
 		leastCharge:  leastCharge(cfg),
 		wake:         make(chan struct{}, 1),
+		chores:       make(chan func(*flusher)),
 		closing:      make(chan struct{}),
 		stopped:      make(chan struct{}),
 		segments:     map[segmentID]*segment{},

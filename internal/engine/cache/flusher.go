@@ -52,6 +52,8 @@ func (w *flusher) run(opened chan<- struct{}) {
 			err = w.report(w.writeSealed())
 		case <-retry:
 			err = w.report(w.writeSealed())
+		case chore := <-w.chores:
+			chore(w)
 		case <-flush.C:
 			err = w.report(w.flush())
 		case <-w.closing:

@@ -17,14 +17,20 @@ func (w *flusher) shrinkTo(targetBytes int64) error {
 		return nil
 	}
 	for w.queues.bytes() > max(targetBytes-w.segmentBytes, 0) {
-		s := w.chooseVictim()
-		if err := w.volume.remove(s.file.number); err != nil {
+		if err := w.deleteFile(w.chooseVictim()); err != nil {
 			return err
 		}
-		w.mu.Lock()
-		w.dropFileLocked(s)
-		w.mu.Unlock()
 	}
+	return nil
+}
+
+func (w *flusher) deleteFile(s *segment) error {
+	if err := w.volume.remove(s.file.number); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.dropFileLocked(s)
 	return nil
 }
 

@@ -1,0 +1,137 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// A node compares the databases in its disk cache with those that have names, and purges the others. So it
+// needs no word of a drop, and one that was down at the time does the same. A wrong purge costs only cache misses.
+//
+// A branch or a restore reads its source's objects under the source's ID. While such a copy lives,
+// a dropped source keeps the entries that are being read, and loses the rest.
+
+const (
+	// purgeEvery costs no request, unless the cache has a database with no name.
+	purgeEvery = 3 * time.Second
+	// longestUnused is how long an entry that a copy may share can go unread. A shorter retention takes its place.
+	longestUnused = 24 * time.Hour
+	// spareLooksEvery is how often a spare that has a cache reads the names from the store.
+	spareLooksEvery = 10 * time.Minute
+)
+
+type purger struct {
+	*Process
+	shared      map[base.DatabaseID]sharedSource
+	spareLooked time.Time
+}
+
+// sharedSource is a dropped database that has a living copy.
+type sharedSource struct {
+	copy   base.DatabaseID
+	purged time.Time // of its unused entries
+}
+
+func (p *Process) purgeDropped(ctx context.Context) {
+	g := purger{Process: p}
+	ctx = objstore.WithPriority(ctx, objstore.PriorityBackground)
+	for clock.Sleep(ctx, purgeEvery) == nil {
+		if err := g.round(ctx); err != nil && ctx.Err() == nil {
+			p.cfg.Logger.Warn("cannot yet purge dropped databases from the disk cache", "err", err)
+			clock.Sleep(ctx, time.Minute)
+		}
+	}
+}
+
+func (g *purger) round(ctx context.Context) error {
+	owners := slices.DeleteFunc(g.cache.OwnersOnDisk(), func(id base.DatabaseID) bool { return id == base.SystemDatabase })
+	if len(owners) == 0 {
+		return nil
+	}
+	state, err := g.names(ctx, owners)
+	if state == nil {
+		return err
+	}
+	purges, shared := map[base.DatabaseID]cache.Purge{}, map[base.DatabaseID]sharedSource{}
+	for _, id := range owners {
+		if !state.IsNameless(id) {
+			continue
+		}
+		source, known := g.shared[id]
+		if !known {
+			source.purged = time.Now()
+		}
+		if !known || state.IsNameless(source.copy) {
+			var found bool
+			if source.copy, found, err = g.livingCopy(ctx, state, id); err != nil {
+				return err
+			} else if !found {
+				purges[id] = cache.PurgeAll
+				continue
+			}
+		}
+		if time.Since(source.purged) > min(longestUnused, state.Retention(id, g.cfg.Retention)) {
+			purges[id], source.purged = cache.PurgeUnused, time.Now()
+		}
+		shared[id] = source
+	}
+	g.shared = shared
+	return g.cache.Purge(ctx, purges)
+}
+
+// names returns nil if they are not known just now. It reads them again before it lets an owner be
+// purged, since a standby may be caching a database of which this node has yet to hear.
+func (g *purger) names(ctx context.Context, owners []base.DatabaseID) (*system.State, error) {
+	if g.ready.Load() && !g.displaced.Load() {
+		last := g.system.Last()
+		if slices.ContainsFunc(owners, func(id base.DatabaseID) bool { return last.IsNameless(id) && g.shared[id] == sharedSource{} }) {
+			return g.system.Refresh(ctx)
+		}
+		return last, nil
+	} else if g.solo == nil || !g.solo.IsSpare() || time.Since(g.spareLooked) < spareLooksEvery {
+		return nil, nil
+	}
+	m, err := manifest.Newest(ctx, g.store, base.SystemDatabase)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, _, err := db.Peek(ctx, g.env, m)
+	if err != nil {
+		return nil, err
+	}
+	g.spareLooked = time.Now()
+	return system.Decode(snapshot.Scan(ctx, kv.Span{}, kv.Ascending))
+}
+
+// livingCopy finds a database that has a name, or is about to get one, and was copied from a source, directly or not.
+func (g *purger) livingCopy(ctx context.Context, state *system.State, source base.DatabaseID) (_ base.DatabaseID, found bool, _ error) {
+	for dropped := []base.DatabaseID{source}; len(dropped) > 0; dropped = dropped[1:] {
+		m, err := manifest.Peek(ctx, g.store, dropped[0], 1)
+		if errors.Is(err, objstore.ErrNotFound) { // it was in another store
+			continue
+		} else if err == nil {
+			m, err = manifest.After(ctx, g.store, m)
+		}
+		if err != nil {
+			return source, false, err
+		}
+		for _, pin := range m.Pins {
+			if !state.IsNameless(pin.For) {
+				return pin.For, true, nil
+			}
+			dropped = append(dropped, pin.For)
+		}
+	}
+	return source, false, nil
+}
