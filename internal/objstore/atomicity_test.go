@@ -62,17 +62,22 @@ func TestOtherFaultsDoNotDisproveAtomicity(t *testing.T) {
 	for seed := range uint64(10) {
 		simulate(t, seed, simstore.Hostile(), func(t *testing.T, r rig) {
 			defer watch(t, r.Client)()
-			if writeFor(t, r.Client, time.Hour); r.NotAtomic() {
+			writeFor(t, r.Client, time.Hour)
+			if r.NotAtomic() {
 				t.Errorf("seed %d: a hostile store is taken for one that is not atomic", seed)
 			}
 		})
 	}
 	for name, fault := range map[string]func(n int64, create func() error) error{
-		"an outage":         func(int64, func() error) error { return errors.New("503") },
-		"a rejection":       func(int64, func() error) error { return objstore.ErrRejected },
-		"a resending proxy": func(_ int64, create func() error) error { create(); return create() },
+		"an outage":   func(int64, func() error) error { return errors.New("503") },
+		"a rejection": func(int64, func() error) error { return objstore.ErrRejected },
+		"a resending proxy": func(_ int64, create func() error) error {
+			create()
+			return create()
+		},
 		"a name that is deleted in mid-race": func(n int64, create func() error) error {
-			if err := create(); n > 8 {
+			err := create()
+			if n > 8 {
 				return err
 			}
 			return nil
@@ -83,7 +88,8 @@ func TestOtherFaultsDoNotDisproveAtomicity(t *testing.T) {
 			defer watch(t, c)()
 			c.TryCreate(t.Context(), "first", nil, nil)
 			time.Sleep(2 * time.Minute)
-			if writeFor(t, c, 10*time.Minute); c.NotAtomic() {
+			writeFor(t, c, 10*time.Minute)
+			if c.NotAtomic() {
 				t.Errorf("%s is taken for a store that is not atomic", name)
 			}
 		})
@@ -98,13 +104,16 @@ func TestOnlyANodeThatWritesProbesAgain(t *testing.T) {
 			return create()
 		}}, objstore.Config{})
 		defer watch(t, c)()
-		if time.Sleep(24 * time.Hour); creates.Load() != 0 {
+		time.Sleep(24 * time.Hour)
+		if creates.Load() != 0 {
 			t.Errorf("an idle day took %d creates", creates.Load())
 		}
-		if writeFor(t, c, time.Second); creates.Load() != 1+8 {
+		writeFor(t, c, time.Second)
+		if creates.Load() != 1+8 {
 			t.Errorf("the first write after it, with its race, took %d creates", creates.Load())
 		}
-		if time.Sleep(24 * time.Hour); creates.Load() != 1+8 {
+		time.Sleep(24 * time.Hour)
+		if creates.Load() != 1+8 {
 			t.Errorf("another idle day brought that to %d", creates.Load())
 		}
 	})

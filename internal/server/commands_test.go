@@ -45,6 +45,7 @@ func TestActsThatDestroyHistoryOrGrantPrivilegesAreLogged(t *testing.T) {
 		{round("11s", "follow"), " 11s follow"},
 		{"call varve.backup_accounts('" + to + "')", "command=backup_accounts"},
 		{"call varve.backup('shop', 's3://key:hidden@bucket/prefix')", "(refused)"},
+		{"set global long_query_time = default", "set global long_query_time"},
 		{"call varve.status()", ""},
 	} {
 		news()
