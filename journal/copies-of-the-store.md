@@ -31,7 +31,7 @@ admits it, and any node that wins refuses it. Otherwise it goes on asking until 
 | is only in the roster, and silent | go on | wait | go on |
 | is only in the roster, and its port refuses connections | go on | go on | go on |
 
-So a restart waits for no dead node. If no serving node has vouched for the store, [etcd has the last word](#when-nobody-is-left-to-ask).
+So a restart waits for no dead node, beyond [a few seconds](#a-wait-for-the-silent). If no serving node has vouched for the store, [etcd has the last word](#when-nobody-is-left-to-ask).
 
 A healthy join costs four PUTs. 0.2.0 answers contests already, and ignores the new keys.
 
@@ -124,6 +124,19 @@ With neither, it looks again for 30 s, since a newer list may be hidden for that
 | No gate on the cluster version | The check must precede the opening of the system database, which holds the version. 0.3.0 never looks under that prefix. |
 
 **The price** is a LIST and two GETs at each start, and `varve adopt` after a move. It is also needed if the only endpoint is replaced while no node runs, and the old one no longer answers.
+
+## A wait for the silent
+
+An up-to-date copy at the usual address was admitted after one unanswered question to each node, so a pause of a second or two was enough. A node that no serving node vouches for now goes on asking the silent ones
+for six times `--patience`, 4.8 s. A refused connection is not waited for, so only a start after a loss of power or of the network pays that.
+
+| the other nodes | before | now |
+|---|---|---|
+| answer within the wait | the copy serves, and its commits stay there | it is refused, before any client |
+| stay silent for longer | the copy serves | the same |
+
+So it narrows the case, and fails as a cure: `TestKnownBugACopyAtTheSameAddressAcknowledgesNoCommit` still shows the loss. No length of wait can do better. We did not build a flag that waits for an operator. It would have to be
+given to the node that is started by mistake, and it would keep a sound cluster down after each loss of power.
 
 ## What remains
 

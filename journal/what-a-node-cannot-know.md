@@ -20,7 +20,7 @@ A wait shows nothing more, and there is nobody left to ask. So only that much is
 
 **The loss of one object is only a cost.** A quiet log [gets a closing segment](bugs/a-deleted-last-segment-went-unnoticed.md#the-closing-segment), and the loss is then named. If the node dies or loses the store in the half second before that, one deletion still goes unnoticed.
 The pair above shows that nothing short of a second object before the acknowledgement can cure this: the owner may die as its reply leaves, so a closing segment that is sent sooner only narrows the case.
-That second object would come at twice the requests of a busy log, and the slower of two PUTs in every commit. It was not built, so that case is a [known issue](../docs/known-issues.md), and no assumption.
+[We built that second object in two ways](bugs/a-deleted-last-segment-went-unnoticed.md#three-guards-that-failed). Each misses the target for every commit, and only raises the number of deletions that go unnoticed from one to two. So the one object is part of the assumption.
 
 ## An error that no witness sees
 
@@ -55,6 +55,7 @@ The promises still assume that the witness's clock ran. That too is a cost and n
 | it must | acknowledge nothing | serve, by promises 1 and 43 |
 
 To wait for a peer, or to refuse, keeps B down until an operator acts. There is nobody to send a message to.
+[A bounded wait was built](copies-of-the-store.md#a-wait-for-the-silent), and is kept. It fails whenever the silence in A lasts longer than the wait.
 
 A copy at another address [is refused by its own record](copies-of-the-store.md#the-bucket-records-its-address), and an older one [by etcd](copies-of-the-store.md#when-nobody-is-left-to-ask). Three more pairs remain, in which that evidence does not exist.
 

@@ -28,6 +28,8 @@ const (
 	comparisonLimit = 128
 	// proofPatience is how long one caller waits for a comparison.
 	proofPatience = 8
+	// silencePatience is how long a node that no serving node vouches for waits for those that are silent. They may only be paused.
+	silencePatience = 6
 	// landmarkLife is how long a landmark stands before any node replaces it, so that more nodes make no more writes to etcd.
 	landmarkLife = 4
 )
@@ -111,8 +113,9 @@ func (c *Cluster) landmarkLoop() {
 // checkNotCopy returns when this node may join, or is refused for its store.
 func (c *Cluster) checkNotCopy(ctx context.Context) error {
 	complain := time.Now().Add(proofPatience * c.cfg.FailureTimeout)
+	excuseSilent := time.Now().Add(silencePatience * c.cfg.FailureTimeout)
 	for {
-		awaited, err := c.compareStores(ctx)
+		awaited, err := c.compareStores(ctx, excuseSilent)
 		if err != nil || awaited == "" {
 			return err
 		}
@@ -127,7 +130,9 @@ func (c *Cluster) checkNotCopy(ctx context.Context) error {
 }
 
 // compareStores asks the other nodes in turn, and then etcd. It says what is still awaited, if anything.
-func (c *Cluster) compareStores(ctx context.Context) (awaited string, _ error) {
+// No node is excused for its silence before excuseSilent.
+func (c *Cluster) compareStores(ctx context.Context, excuseSilent time.Time) (awaited string, _ error) {
+	var silent string
 	address, landmark := c.Directory.StoreAddress(c.cfg.Self.StoreAddress), c.Directory.Landmark()
 	hasServed := address != placement.NewAddress
 	older := landmark != "" && !c.env.FindsLandmark(ctx, landmark)
@@ -150,6 +155,8 @@ func (c *Cluster) compareStores(ctx context.Context) (awaited string, _ error) {
 			hasServed = hasServed || c.Directory.StoreAddress(w.StoreAddress) == placement.KnownAddress
 		case !w.Excused(address, health):
 			awaited = "the node at " + w.ID.Address()
+		case health == rpc.Silent:
+			silent = "the node at " + w.ID.Address()
 		}
 	}
 	switch {
@@ -158,6 +165,8 @@ func (c *Cluster) compareStores(ctx context.Context) (awaited string, _ error) {
 		return "", fmt.Errorf("%w: etcd shows that the cluster has never used this --store and endpoint, and no node is left to compare it with; %s", ErrWrongStore, cureForCopy)
 	case older: // a 404 may be stale, so it is never a reason to give up
 		awaited = "the store to show " + landmark
+	case time.Now().Before(excuseSilent):
+		awaited = silent
 	}
 	return awaited, ctx.Err()
 }

@@ -143,6 +143,13 @@ func TestACopyWaitsForMembersThatAreAllSilent(t *testing.T) {
 	r.wantRefusalOnceMended("a", 8*failureTimeout, r.silence())
 }
 
+func TestAnUpToDateCopyAtTheSameAddressWaitsForMembersThatAreBrieflySilent(t *testing.T) {
+	r := newRig(t, nil)
+	mend := r.silence()
+	r.edit = func(cfg *server.Config) { cfg.Bucket = r.backupOfTheSilent() }
+	r.wantRefusalOnceMended("restored", 3*failureTimeout, mend)
+}
+
 func TestANodeAtTheUsualAddressReplacesMembersThatAreAllSilent(t *testing.T) {
 	r := newRig(t, nil)
 	mend := r.silence()
@@ -154,7 +161,7 @@ func TestANodeAtTheUsualAddressReplacesMembersThatAreAllSilent(t *testing.T) {
 	r.dial("c", "root@/").expect("(1 11)", "select * from d.t")
 }
 
-// To the copy, this is a restart after a loss of power, which must not wait.
+// To the copy, this is a restart after a loss of power, which must not wait for long.
 func TestACopyIsOustedWhenSilentMembersReturn(t *testing.T) {
 	r := newRig(t, nil)
 	mend := r.silence()

@@ -54,7 +54,7 @@ func TestAnOlderCopyAtTheSameAddressWaitsForSilentMembers(t *testing.T) {
 	r.wantRefusalOnceMended("restored", 8*failureTimeout, mend)
 }
 
-func TestTheStoreThatHasTheLandmarkWaitsForNoSilentMember(t *testing.T) {
+func TestTheStoreThatHasTheLandmarkOutwaitsSilentMembers(t *testing.T) {
 	r := newRig(t, nil)
 	eventually(t, "etcd has a landmark", func() bool { return r.landmark() != "" })
 	defer r.silence()()

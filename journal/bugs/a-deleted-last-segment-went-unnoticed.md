@@ -34,6 +34,24 @@ An independent tester then found these faults in this, whose tests are in the sa
 A shared log's closing segment also lists its members' ends. So if the last segment with commits is ruined, only the databases that had commits in it stay shut.
 If the very last object is ruined, all stay shut until it is put back or given up. A segment with a neighbour's commit and one without can be ruined to the same bytes, so to open the neighbour could lose that commit. Giving up a closing segment loses nothing.
 
+## Three guards that failed
+
+One case was left: the owner dies before its closing segment, and somebody deletes the last segment. [The patch](../patches/guards-of-the-last-segment.patch) has three guards against that, and their test.
+It runs one database's own log in virtual time, on the store of 50-200 ms, with commits that arrive at random. Each figure is the range of three runs.
+
+| guard | p50 at 5,000 commits/s, ms | p99 | PUT/s | PUT/s at 3 commits/s | a crash at the acknowledgement, and the last records are deleted |
+|---|---|---|---|---|---|
+| none | 93 | 148-150 | 99-100 | 13.5-14 | unnoticed |
+| Send the closing segment at once | 93 | 149 | 100 | 20 | still unnoticed |
+| Acknowledge only once another segment builds on it | 189 | 264-265 | 99-100 | 17 | named, unless the other is deleted too |
+| Store each segment twice, and wait for both | 126 | 180-181 | 198-199 | 29 | not tried: only the writing was built |
+
+The first shortens the half second to one request, for half as many PUTs again in a quiet log, but a crash can fall in any interval. That holds for all evidence that is sent after the acknowledgement,
+so we did not build a hint to etcd every 100 ms, which would also be 4,000 writes a second from 400 nodes (computed). The other two miss the targets of 110 and 165 ms in every commit, to guard against the
+deletion of one object and not of two. None was kept.
+
+We had guessed that the wait for a second segment would cost a busy log little, since the next is sent 10 ms later. But a segment can build only on a win that is already known, so it costs a whole trip.
+
 ## What remains
 
 If there is no closing segment yet, or that is deleted too, a successor that knows nothing cannot notice. Take two histories. In one the owner dies just before it sends its last segment. In the other the segment lands, its commits are acknowledged, the owner dies, and the segment is deleted.
