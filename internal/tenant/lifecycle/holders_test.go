@@ -23,7 +23,7 @@ func (r *rig) another() *rig {
 	cfg.OpenStore = r.Env.OpenStore
 	other := newRig(r.t, db.NewEnv(cfg), db.Options{}, r.Retention)
 	other.Grants = r.Grants
-	other.beginAt(version.Release040)
+	other.beginAt(version.Latest)
 	return other
 }
 
