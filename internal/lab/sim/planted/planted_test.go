@@ -22,7 +22,6 @@
 package planted
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -37,13 +36,14 @@ import (
 
 // Whether real processes under random load trip over a bug within one short run depends on how they are scheduled.
 // So the verify lines are no part of make planted.
-var kind = flag.String("planted", "", "plant each bug in testdata, and run its lines of this `kind`: drill, verify, or test for all others")
+var kind = flag.String("planted", "", "plant each bug in testdata, and run its lines of this `kind`: test, search (the simulations and the fuzzer), drill or verify; none runs the named tests with no bug")
 
 // seeds is far more than any of the bugs needs, since seeds do not repeat
 // exactly. The search stops at the first catch.
 const seeds = 10_000
 
 type bug struct {
+	name     string
 	edits    []edit
 	catchers []catcher
 }
@@ -53,6 +53,7 @@ type edit struct{ file, old, new string }
 type catcher struct {
 	kind     string
 	program  program
+	test     string // if the line names one
 	args     []string
 	evidence *regexp.Regexp // in the output
 }
@@ -60,27 +61,45 @@ type catcher struct {
 // program is varve, or the tests of a package under internal/.
 type program struct {
 	pkg     string
+	main    bool // it is a command, and not tests
 	checked bool // it has the expensive checks, which would get to some bugs before the tests under trial
 }
 
-var varve = program{pkg: "../cmd/varve"}
+var varve = program{pkg: "../cmd/varve", main: true}
+
+// internal is the folder that the paths in testdata are relative to.
+const internal = "../../.."
+
+func (p program) dir() string { return filepath.Join(internal, p.pkg) }
+
+func (p program) tags() string {
+	if p.checked {
+		return "gms_pure_go,invariants"
+	}
+	return "gms_pure_go"
+}
 
 func failingTest(pkg, test, evidence string, flags ...string) catcher {
 	args := append([]string{"-test.timeout=10m", "-test.run=^" + test + "$"}, flags...)
 	return catcher{kind: "test", program: program{pkg: pkg}, args: args, evidence: regexp.MustCompile(evidence)}
 }
 
-func brokenRule(t *testing.T, kind, rule string, flags ...string) catcher {
-	args := append([]string{"verify", "--dir", t.TempDir()}, flags...)
+// search is a test that tries seeds until one fails. It tries one on each core, and many searches run at once, so each needs -test.cpu.
+func search(pkg, test, evidence string, flags ...string) catcher {
+	c := failingTest(pkg, test, evidence, flags...)
+	c.kind = "search"
+	return c
+}
+
+func brokenRule(kind, rule string, flags ...string) catcher {
+	args := append([]string{"verify"}, flags...)
 	return catcher{kind: kind, program: varve, args: args, evidence: regexp.MustCompile(`BROKEN: ` + rule + `.*\n.*`)}
 }
 
 // TestPatchesApply is quick, so a change that strands a patch is told at once.
 func TestPatchesApply(t *testing.T) {
-	files, err := filepath.Glob("testdata/*")
-	must(t, err)
-	for _, file := range files {
-		t.Run(filepath.Base(file), func(t *testing.T) { plant(t, "../../..", parse(t, file).edits) })
+	for _, b := range parseAll(t) {
+		t.Run(b.name, func(t *testing.T) { b.patched(t) })
 	}
 }
 
@@ -99,50 +118,61 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if *kind == "" {
 		t.Skip("run make planted")
 	}
-	files, err := os.ReadDir("testdata")
-	must(t, err)
-	internal, err := filepath.Abs("../../..")
-	must(t, err)
-	for _, file := range files {
-		t.Run(file.Name(), func(t *testing.T) {
+	bugs := parseAll(t)
+	together := plantTogether(t, bugs)
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			b := parse(t, filepath.Join("testdata", file.Name()))
-			overlay := plant(t, internal, b.edits)
-			binaries := map[program]string{}
+			tree := together
+			if !together.has[b.name] {
+				tree = newTree(t, b.patched(t))
+			}
 			for _, c := range b.catchers {
-				if c.kind != *kind {
-					continue
+				if c.kind == *kind {
+					t.Run(c.kind, func(t *testing.T) {
+						c.unlessPassed(t, b, func() { c.catch(t, tree.build(t, c.program), b.name) })
+					})
 				}
-				dir := filepath.Join(internal, c.program.pkg)
-				if binaries[c.program] == "" {
-					binaries[c.program] = c.program.build(t, dir, overlay)
-				}
-				t.Run(c.kind, func(t *testing.T) { c.catch(t, dir, binaries[c.program]) })
 			}
 		})
 	}
 }
 
-func (p program) build(t *testing.T, dir, overlay string) string {
-	binary, verb, tags := filepath.Join(t.TempDir(), "planted"), []string{"test", "-c", "-vet=off"}, "gms_pure_go"
-	if p == varve {
-		verb = []string{"build"}
+// A test that failed merely because of the switches would seem to catch any bug. One that counts allocations might,
+// since a function that has a switch may no longer be inlined.
+func TestNamedTestsPassWithEveryBugOff(t *testing.T) {
+	if *kind != "none" {
+		t.Skip("needs -planted none")
 	}
-	if p.checked {
-		tags += ",invariants"
+	bugs := parseAll(t)
+	together, seen := plantTogether(t, bugs), map[string]bool{}
+	for _, b := range bugs {
+		for _, c := range b.catchers {
+			if name := c.program.pkg + "/" + c.test; c.test != "" && together.has[b.name] && !seen[name] {
+				seen[name] = true
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					if out, err := c.run(t, together.build(t, c.program), ""); err != nil {
+						t.Errorf("%v:\n%.4000s", err, out)
+					}
+				})
+			}
+		}
 	}
-	cmd := exec.CommandContext(t.Context(), "go", append(verb, "-tags", tags, "-ldflags=-s", "-overlay", overlay, "-o", binary)...)
-	cmd.Dir = dir
-	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("%s does not compile with this bug (%v):\n%s", p.pkg, err, out)
-	}
-	return binary
 }
 
-func (c catcher) catch(t *testing.T, dir, binary string) {
+// run runs the catcher's program with the named bug switched on.
+func (c catcher) run(t *testing.T, binary, bug string) ([]byte, error) {
 	cmd := exec.CommandContext(t.Context(), binary, c.args...)
-	cmd.Dir = dir
-	out, err := cmd.CombinedOutput()
+	if c.program == varve {
+		cmd.Args = append(cmd.Args, "--dir", t.TempDir())
+	}
+	cmd.Dir, cmd.Env = c.program.dir(), append(os.Environ(), switchVariable+"="+bug)
+	return cmd.CombinedOutput()
+}
+
+func (c catcher) catch(t *testing.T, binary, bug string) {
+	out, err := c.run(t, binary, bug)
 	if found := c.evidence.Find(out); err != nil && found != nil {
 		t.Logf("%.200s", strings.Join(strings.Fields(string(found)), " "))
 	} else {
@@ -150,30 +180,40 @@ func (c catcher) catch(t *testing.T, dir, binary string) {
 	}
 }
 
-func parse(t *testing.T, path string) (b bug) {
-	text, err := os.ReadFile(path)
+func parseAll(t *testing.T) (bugs []bug) {
+	paths, err := filepath.Glob("testdata/*")
 	must(t, err)
-	for line := range strings.Lines(string(text)) {
+	for _, path := range paths {
+		bugs = append(bugs, parse(t, path))
+	}
+	return bugs
+}
+
+func parse(t *testing.T, path string) bug {
+	b := bug{name: filepath.Base(path)}
+	for line := range strings.Lines(readFile(t, path)) {
 		switch verb, rest, _ := strings.Cut(strings.TrimSpace(line), " "); {
 		case verb == "" || verb == "#":
 		case verb == "sim" || verb == "shared" || verb == "predicted" || verb == "replicas":
 			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs", "predicted": "TestPredictedWrites", "replicas": "TestReplicas"}[verb]
-			flags := []string{fmt.Sprint("-seeds=", seeds), "-until=^(" + rest + ")"}
-			b.catchers = append(b.catchers, failingTest("lab/sim", test, `seed \d+ failed.*\n.*`, flags...))
+			flags := []string{fmt.Sprint("-seeds=", seeds), "-test.cpu=4", "-until=^(" + rest + ")"}
+			b.catchers = append(b.catchers, search("lab/sim", test, `seed \d+ failed.*\n.*`, flags...))
 		case verb == "seasons":
-			flags := []string{"-first=1", "-seeds=399", "-until=^(" + rest + ")"}
-			b.catchers = append(b.catchers, failingTest("lab/sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
+			flags := []string{"-first=1", "-seeds=399", "-test.cpu=4", "-until=^(" + rest + ")"}
+			b.catchers = append(b.catchers, search("lab/sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
 		case verb == "jobs":
-			b.catchers = append(b.catchers, failingTest("lab/sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-test.cpu=2"))
+			b.catchers = append(b.catchers, search("lab/sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-test.cpu=2"))
 		case verb == "backups":
-			b.catchers = append(b.catchers, failingTest("lab/sim/backups", "TestBackups", `seed \d+ failed.*\n.*|panic: history: .*`, "-seeds=2000", "-test.cpu=2"))
+			b.catchers = append(b.catchers, search("lab/sim/backups", "TestBackups", `seed \d+ failed.*\n.*|panic: history: .*`, "-seeds=2000", "-test.cpu=2"))
 		case verb == "fuzz":
 			flags := []string{"-seeds=100", "-test.cpu=2", "-shrink=false"}
-			b.catchers = append(b.catchers, failingTest("lab/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
+			b.catchers = append(b.catchers, search("lab/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
 		case verb == "test":
 			pkg, test, _ := strings.Cut(rest, " ")
 			top, _, _ := strings.Cut(test, "/")
-			b.catchers = append(b.catchers, failingTest(pkg, test, `--- FAIL: `+top+` `))
+			c := failingTest(pkg, test, `--- FAIL: `+top+` `)
+			c.test = test
+			b.catchers = append(b.catchers, c)
 		case verb == "invariant":
 			pkg, of, _ := strings.Cut(rest, " ")
 			c := failingTest(pkg, "Test.*", of+`: invariant broken.*`)
@@ -181,10 +221,10 @@ func parse(t *testing.T, path string) (b bug) {
 			b.catchers = append(b.catchers, c)
 		case verb == "verify":
 			rule, flags, _ := strings.Cut(rest, ": ")
-			b.catchers = append(b.catchers, brokenRule(t, verb, rule, strings.Fields(flags)...))
+			b.catchers = append(b.catchers, brokenRule(verb, rule, strings.Fields(flags)...))
 		case verb == "drill":
 			rule, name, _ := strings.Cut(rest, ": ")
-			b.catchers = append(b.catchers, brokenRule(t, verb, rule, "--drills", name))
+			b.catchers = append(b.catchers, brokenRule(verb, rule, "--drills", name))
 		case verb == "file":
 			b.edits = append(b.edits, edit{file: rest})
 		case line[0] == '-' && len(b.edits) > 0:
@@ -201,29 +241,29 @@ func parse(t *testing.T, path string) (b bug) {
 	return b
 }
 
-// plant writes edited copies of the sources, and returns the overlay that names them.
-func plant(t *testing.T, internal string, edits []edit) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for i, e := range edits {
-		source := filepath.Join(internal, e.file)
-		current, edited := replace[source]
-		if !edited {
-			current = source
-		}
-		text, err := os.ReadFile(current)
+// patched returns the text of each file that the bug edits, by its absolute path.
+func (b bug) patched(t *testing.T) map[string]string {
+	files := map[string]string{}
+	for _, e := range b.edits {
+		path, err := filepath.Abs(filepath.Join(internal, e.file))
 		must(t, err)
-		old, with := strings.TrimSpace(e.old), strings.TrimSpace(e.new)
-		if n := strings.Count(string(text), old); n != 1 {
-			t.Fatalf("the patch no longer applies: %s has %d of\n%s", e.file, n, old)
+		if _, edited := files[path]; !edited {
+			files[path] = readFile(t, path)
 		}
-		replace[source] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		must(t, os.WriteFile(replace[source], []byte(strings.Replace(string(text), old, with, 1)), 0o600))
+		old, with := strings.TrimSpace(e.old), strings.TrimSpace(e.new)
+		if n := strings.Count(files[path], old); n != 1 {
+			t.Fatalf("the patch %s no longer applies: %s has %d of\n%s", b.name, e.file, n, old)
+		}
+		files[path] = strings.Replace(files[path], old, with, 1)
 	}
-	data, err := json.Marshal(map[string]any{"Replace": replace})
+	return files
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
 	must(t, err)
-	overlay := filepath.Join(dir, "overlay.json")
-	must(t, os.WriteFile(overlay, data, 0o600))
-	return overlay
+	return string(text)
 }
 
 func must(t *testing.T, err error) {
