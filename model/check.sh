@@ -6,6 +6,9 @@
 #   model/check.sh                       everything
 #   model/check.sh TOO_FEW_SEALS         one line of the tables, printing its counterexample
 #   model/check.sh shared/LAST_END_WINS  the same for the model of shared logs
+#
+# If VARVE_TEST_PASSED names a folder, a whole run records each check that passes there, under the hash of its inputs,
+# and skips those that it finds. The variable is unset by default. .ci/run sets it, which saves ten minutes of CPU: see journal/ci.md.
 set -euo pipefail
 
 self=$(realpath "$0")
@@ -57,11 +60,25 @@ verdict() {
 	fi
 }
 
+# inputs MODEL NAME prints a hash of all that a check depends on: the model, its tables, this script and the tools.
+inputs() {
+	{ echo "$2" && spin -V && gcc --version && gcc -dumpmachine && cat "$self" && cd "$1" && sha256sum checks.sh ./*.pml; } | sha256sum | cut -c-64
+}
+
 check() {
-	local name=$1 trace=$2 model outcome
+	local name=$1 trace=$2 model outcome record=
 	model=$root/$(dirname "$name")
 	source "$model/checks.sh"
 	lookup "$(basename "$name")"
+	if [[ ${VARVE_TEST_PASSED:-} && $trace == quiet ]]; then
+		mkdir -p "$VARVE_TEST_PASSED"
+		record=$(realpath "$VARVE_TEST_PASSED")/$(inputs "$model" "$name")
+		if [[ -e $record ]]; then
+			touch "$record"
+			printf 'ok   %-32s passed before, with the same inputs\n' "$name"
+			return
+		fi
+	fi
 	dir=$(mktemp -d)
 	trap 'rm -rf "$dir"' EXIT
 	cp "$model"/*.pml "$dir"
@@ -74,6 +91,7 @@ check() {
 		printf 'FAIL %s: expected %s\n%s\n' "$name" "${expected:-a complete search with no violation}" "$(grep -v '^Depth=' pan.out)"
 		exit 1
 	fi
+	[[ -z $record ]] || touch "$record"
 	case $expected in
 	'') outcome=holds ;;
 	unreached) outcome=reached ;;
