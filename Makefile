@@ -11,7 +11,8 @@ LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTh
 AZURITE := bin/azurite/node_modules/.bin/azurite-blob
 STORES := bin/versitygw bin/minio/bin/minio bin/fake-gcs-server $(AZURITE)
 
-.PHONY: promises-gcs promises-azure long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional verify-replicas race-leases race-others surveys stress
+.PHONY: promises-gcs promises-azure long prepare compile previous planted-tests planted-searches planted-drills verify-pipelined verify-provisional verify-replicas surveys stress
+.PHONY: race-test race-cluster race-server race-sql race-rest
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck promisecheck-overload known-bugs slow
 
 build:
@@ -66,8 +67,13 @@ promises-gcs promises-azure: promises-%: build $(STORES)
 bin/fake-gcs-server:
 	GOBIN=$(CURDIR)/bin go install github.com/fsouza/fake-gcs-server@v1.56.1
 
+# This one takes a minute or more, even from npm's cache. So CI keeps it outside the clone, in TOOLS.
+TOOLS ?= $(CURDIR)/bin
+$(AZURITE): VERSION = azurite@3.37.0
 $(AZURITE):
-	npm install --prefix bin/azurite --no-package-lock --ignore-scripts --no-audit --no-fund azurite@3.37.0
+	test -x $(TOOLS)/$(VERSION)/node_modules/.bin/azurite-blob || \
+		npm install --prefix $(TOOLS)/$(VERSION) --no-package-lock --ignore-scripts --no-audit --no-fund $(VERSION)
+	mkdir -p bin && ln -sfnT $(TOOLS)/$(VERSION) bin/azurite
 
 bin/minio/bin/minio:
 	micromamba create -qy -p $(CURDIR)/bin/minio -c conda-forge minio-server=2025.01.20
@@ -139,15 +145,18 @@ known-bugs: build
 	$(GO_TEST),knownbugs -count=1 -timeout 1h -parallel $$(($$(nproc) / 4 + 1)) ./test/knownbugs $(FLAGS)
 
 # The processes that the tests start have the detector too.
-race: race-leases race-others
+race: race-test race-cluster race-server race-sql race-rest
 RACE = CGO_ENABLED=1 $(GO_TEST) -race -short -timeout 1h
 
 # These run clusters with real leases, and the detector slows them tenfold. So they do not share their cores.
-race-leases:
-	$(RACE) -p 1 -skip '^Test(Feed|Programs)' ./test ./internal/cluster ./internal/server
+race-test race-cluster race-server: race-%:
+	$(RACE) -skip '^Test(Feed|Programs)' $(if $(filter test,$*),./test,./internal/$*)
 
-race-others:
-	$(RACE) $$(go list -tags $(TAGS) ./... | grep -Ev 'varve/(test|internal/cluster|internal/server)$$')
+race-sql:
+	$(RACE) ./internal/sql/...
+
+race-rest:
+	$(RACE) $$(go list -tags $(TAGS) ./... | grep -Ev 'varve/(test|internal/cluster|internal/server|internal/sql(/.*)?)$$')
 
 # Each new or changed test, 100 times, under the detector and load. The script lists its options.
 stress:
@@ -164,6 +173,9 @@ bin/staticcheck:
 # Needs spin and gcc.
 model:
 	model/check.sh
+
+# A simulation's heap is small and short-lived. Collecting it less often saves a fifth to two fifths of the CPU, and the compiler gains too.
+compile sim seasons planted-searches: export GOGC := 400
 
 # The seeded simulation: see docs/testing.md.
 FIRST ?= 1
@@ -189,10 +201,13 @@ surveys:
 	$(GO_TEST) -count=1 -timeout 1h -v ./internal/engine/db -run '^TestScale$$' -scale.mb 100
 	$(GO_TEST) -count=1 -timeout 1h -v ./internal/engine/gc -run '^Test(Scale|Peak)$$' -scale.gb 100 -peak.retentions 1
 
-planted: planted-tests planted-drills
+planted: planted-tests planted-searches planted-drills
 
 planted-tests:
 	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/planted -planted test
+
+planted-searches:
+	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/planted -planted search
 
 # A drill runs a cluster with real leases, so each is given two cores.
 planted-drills:
