@@ -81,7 +81,7 @@ func TestBranchesOfATemplateShareAPinUntilTheLastIsGone(t *testing.T) {
 		if pins := len(template.Manifest().Pins); pins > 20 {
 			r.t.Errorf("there are %d pins", pins)
 		}
-		const survivor = "tenant200" // whose pin has been folded twice, and holds more of the log than earlier ones
+		const survivor = "tenant200" // whose pin has been folded twice
 		for _, d := range r.state().Databases() {
 			if d.Name != survivor {
 				r.drop(d.Name)
