@@ -1,6 +1,7 @@
 # Wrong clocks
 
 [The last section](#exact-or-refused) has today's rule for doubts. It replaced the holds on commits, and the special cases, that the sections from NTP's onwards describe.
+Later pages add [how real stores date their replies](how-stores-date-replies.md), [peers as clocks](peers-as-clocks.md), and [the sounding of a quiet node](bugs/a-quiet-node-took-its-error-with-it.md).
 
 **The problem.** Commits were stamped by the owner's clock, and commit times never go back. An owner whose clock ran 50 s
 ahead for 10 s therefore spoiled the times of every commit for the next 50 s. A restore to 35 s after the fault lacked

@@ -41,6 +41,20 @@ Varve also lets clocks differ by 100 ms, since right ones do. In that B the stor
 
 [The other limits of the doubts](clocks.md#what-is-left) are only costs, so they are known issues and not assumptions.
 
+## One clock, or two
+
+| | A | B |
+|---|---|---|
+| a node with no peer, before NTP's next sample | It is frozen for 30 s. | The store's clock leaps 30 s ahead. |
+| it sees | dates that leap 30 s ahead | the same |
+| `NOW()` must | leap too | go on steadily |
+| a node whose store and backup are both `file://` | It starts with its clock a day ahead. | It starts after a stop of a day. |
+| it sees | objects that are a day old | the same |
+| its backup must | claim nothing of that day | claim all of it |
+
+In the first pair, to follow the dates gives the wrong answer in B, and to refuse `NOW()` stops B's commits, which the promises forbid. Restores are refused in both. In the second pair, [refusing was built](bugs/a-clock-that-was-set-spoiled-a-backup.md#the-claim-to-times-that-are-yet-to-come), and failed B.
+A clock that is set beside a `file://` store is the same: the node sees a step, and nothing says whether it made the time right or wrong.
+
 ## A frozen machine
 
 We argued here that its stale reads had no cure but a trip to the store. That showed only a cost, and [a witness now cures them](a-lease-timed-by-a-witness.md).

@@ -184,6 +184,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.workers.Go(c.beaconLoop)
 	c.workers.Go(c.numberLoop)
 	c.workers.Go(c.timekeeperLoop)
+	c.workers.Go(c.timeOfDayLoop)
 	return c, nil
 }
 

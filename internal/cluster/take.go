@@ -30,6 +30,7 @@ func (c *Cluster) serveTakeovers() {
 		return c.Holds(id) && c.ousted.Err() == nil, nil
 	})
 	askWitness.Serve(c.Peers, c.witnessPeer)
+	askTimeOfDay.Serve(c.Peers, c.tellTimeOfDay)
 }
 
 // take opens a database on this node, or says where it should be.

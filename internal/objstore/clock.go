@@ -20,8 +20,6 @@ const (
 	syncGrace = 30 * time.Second
 	// trialPause is the time between requests while the clock is on trial.
 	trialPause = 300 * time.Millisecond
-	// soundPause is the time between the requests of SoundClock.
-	soundPause = 50 * time.Millisecond
 )
 
 // Clock returns this node's clock, which every dated reply of the store helps to check.
@@ -62,19 +60,30 @@ func (c *Client) SettleClock(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	return c.askTimeWhile(ctx, trialPause, c.clock.OnTrial)
+	return c.askTimeWhile(ctx, c.clock.OnTrial)
 }
 
-// SoundClock has the store's dates show any error that the clock had at a time which has passed. One date
-// is good only to a second, so unless other replies have done that, it asks until the dates have ticked.
+// SoundClock has the store's dates show any error that the clock had at a time which has passed. Unless
+// other replies have done that, it takes a few requests and about a second: see clock.Sounding.
 func (c *Client) SoundClock(ctx context.Context, at time.Time) error {
-	began := c.clock.Now()
-	previous := began
-	return c.askTimeWhile(ctx, soundPause, func() bool {
-		lastSent, sure := previous, c.clock.BorneOut()
-		previous = c.clock.Now()
-		return !sure.IsZero() && sure.Before(at) && lastSent.Sub(began) < time.Second
-	})
+	var written []string
+	defer func() { _ = c.Delete(AsHint(ctx), written) }() // what this leaves, the next node to start will delete
+	for sounding := c.clock.Sound(at); ; {
+		wait, wanted := sounding.Next()
+		if !wanted {
+			return nil
+		}
+		err := clock.Sleep(ctx, wait)
+		if err == nil && c.clock.BestDated() == clock.Write {
+			written = append(written, ProbeName())
+			err = unlessAnswered(c.Create(AsHint(WithPriority(ctx, PriorityLog)), written[len(written)-1], []byte("clock"), nil))
+		} else if err == nil {
+			err = c.askTime(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // ReviewClock asks the store for the time, if that may settle a doubt and has not been tried lately.
@@ -88,14 +97,15 @@ func (c *Client) ReviewClock(ctx context.Context) {
 // clock, for long enough that the clock will accept them if they agree with each other.
 func (c *Client) RecheckClock(ctx context.Context) error {
 	tries := 0
-	return c.askTimeWhile(ctx, trialPause, func() bool {
+	return c.askTimeWhile(ctx, func() bool {
 		tries++
-		return tries == 1 || tries <= 2*syncTries && c.clock.Contested()
+		_, unconfirmed := c.clock.Unconfirmed() // which a date that may be old can leave unsettled
+		return tries == 1 || tries == 2 && unconfirmed || tries <= 2*syncTries && c.clock.Contested()
 	})
 }
 
-func (c *Client) askTimeWhile(ctx context.Context, pause time.Duration, wanted func() bool) error {
-	for wait := time.Duration(0); wanted(); wait = pause {
+func (c *Client) askTimeWhile(ctx context.Context, wanted func() bool) error {
+	for wait := time.Duration(0); wanted(); wait = trialPause {
 		if err := clock.Sleep(ctx, wait); err != nil {
 			return err
 		}
@@ -106,9 +116,9 @@ func (c *Client) askTimeWhile(ctx context.Context, pause time.Duration, wanted f
 	return nil
 }
 
-// askTime sends the cheapest request whose reply has the store's most exact kind of date.
+// askTime sends the cheapest read whose reply has the store's most exact kind of date.
 func (c *Client) askTime(ctx context.Context) error {
-	if !c.clock.WantsSuccess() {
+	if c.clock.BestDated() != clock.SuccessfulRead {
 		return c.askRoughTime(ctx)
 	}
 	_, err := c.List(AsHint(WithPriority(ctx, PriorityLog)), clockName, "", 1)

@@ -52,19 +52,19 @@ func (p *Process) startClockWatch() {
 		<-done
 	})
 	go p.syncClockOnDemand(ctx)
-	go p.leaveNotes(ctx)
+	go p.checkCommitTimes(ctx)
 	go func() {
 		defer close(done)
 		p.watchClock(ctx)
 	}()
 }
 
-// leaveNotes passes on what the clock learns about the commits of databases that have left the node.
-func (p *Process) leaveNotes(ctx context.Context) {
+// checkCommitTimes passes on what the clock learns about commits, even of databases that have left the node.
+func (p *Process) checkCommitTimes(ctx context.Context) {
 	for pause := notesEvery; clock.Sleep(ctx, pause) == nil; {
 		pause = notesEvery
-		if err := p.env.LeaveNotes(ctx); err != nil && ctx.Err() == nil {
-			p.cfg.Logger.Warn("a note could not be stored, and will be tried again", "err", err)
+		if err := p.env.WatchClock(ctx); err != nil && ctx.Err() == nil {
+			p.cfg.Logger.Warn("the times of commits could not be checked, and will be again", "err", err)
 			pause = time.Minute
 		}
 	}

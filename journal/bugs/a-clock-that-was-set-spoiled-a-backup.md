@@ -17,4 +17,12 @@ It sees no step, so both harms remained.
 - **Fix.** Expiry is counted from no later than the collector's stored belief, plus the time that the owner has seen go by. Whether a dropped database needs a last round is decided by its commits, and not by the time that the backup claims. A round takes back an earlier one's claim to the future.
 - **Tests.** `TestRetentionIsNotCountedFromAClockThatStartsAhead`, and `wrongclock_test.go` in `lifecycle`.
 - **Cost.** After a long stop, a backup of a `file://` store keeps more than its retention until the collector has caught up.
-- **What remains.** Until the next round, the backup claims times that are yet to come. To the node, a clock that is a day ahead looks like a stop of a day. To claim nothing beyond the last commit would refuse every idle database's recent times after any restart, so that was rejected.
+
+## The claim to times that are yet to come
+
+Until the next round, such a backup claimed the future, so a recovery could lack commits.
+
+- **Fix.** If the database's store tells no time and the backup's does, a round claims nothing beyond that store's time.
+- **Test.** `TestARoundClaimsNoTimeThatIsYetToComeByTheClockOfTheBackupsStore`.
+- **Built, and failed.** [Capping the claim by the collector's belief](../patches/cap-a-cut-by-the-collectors-belief.patch) needs no second clock. But after a stop of 30 minutes with a right clock, the backup of an idle database ended 25 minutes ago (`TestARoundAfterALongStopClaimsThePresent`). Every restart would make recoveries to recent times fail.
+- **What remains** is a backup from one `file://` store to another. [A clock that is a day ahead looks just like a stop of a day](../what-a-node-cannot-know.md#one-clock-or-two).

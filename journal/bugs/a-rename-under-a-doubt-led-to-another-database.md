@@ -7,4 +7,11 @@ An independent tester found this. A node followed dates that were 5 s ahead, and
 - **Test.** `TestANameIsRefusedNearAHandoverThatWasDatedInDoubt`, with the clock wrong in each direction.
 - **Cost.** The record has a new field, from cluster version 58. The span stays refused even if the doubt is later withdrawn. Commits pay nothing.
 - **Rejected.** Widening the record's two times needs no new field. But the later one also says how long the old database had the name, which decides what grants its past needs. Refusing the rename would stop `CREATE DATABASE` beside a store whose `Date` lags.
-- **Still open.** Before the upgrade the field cannot be stored, since 0.3.0 compares a record byte by byte before it changes it. Nor does a doubt that arises afterwards reach the record. `TestKnownBugAHandoverInDoubtIsRefusedBeforeTheUpgrade` shows the first.
+
+## Doubts that the record lacks
+
+Before the upgrade the field cannot be stored, since 0.3.0 compares a record byte by byte before it changes it. Nor does a doubt that arises afterwards reach the record.
+
+- **Fix.** A restore by name reads the stored doubts of the name's next holder, and refuses a time at which that one may already have had the name. A backup of the next holder claims those times too, so a recovery by name finds two claims.
+- **Tests.** `TestANameIsRefusedNearAHandoverWhoseDateIsDoubtedLater`, and the test above at version 57.
+- **Cost.** A restore by name to an earlier holder makes a few more requests.

@@ -1,7 +1,8 @@
-# An error of under 200 ms shifts a restore (still open)
+# An error of under 200 ms shifted a restore
 
 An independent tester found this. After a freeze of 170 ms, beside a store of 1 ms, `AS OF` returned a row that was inserted 160 ms after its time. The promises excuse only 100 ms and a round trip.
 
-- **Cause.** `SoundClock` stops asking for dates once `borneOut` has ruled out an error of over 200 ms. That can be just before the tick that would show a smaller one.
-- **Fix.** None was built. Going on until `Tolerance` is ruled out would still miss 150 ms, since requests are 50 ms apart. They would have to be aimed at the tick, allowing for the round trip.
-- **Test.** `TestKnownBugARestoreSeesAnErrorOfUnderTwiceTheTolerance` of `doubts_miss_their_period_test.go`, in `test/knownbugs`.
+- **Cause.** `SoundClock` asked every 50 ms, and stopped once an error of over 200 ms was ruled out. That can be just before the tick that would show a smaller one.
+- **Fix.** It aims one request to arrive 105 ms before the next whole second, and one to set out 105 ms after it (`clock/sounding.go`). The 5 ms are for late timers. On Azure the requests are writes, since only those get an exact date.
+- **Test.** `TestARestoreSeesAnErrorJustOverTheTolerance`, with a freeze of 115 ms at 34 phases of the second.
+- **Cost.** On a store of 50-200 ms, in virtual time, a sounding takes 2.7 requests, and 0.87 s at the median. The slowest of 100 took 1.4 s, or 1.9 s on Azure.

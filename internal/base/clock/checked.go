@@ -72,17 +72,22 @@ type Checked struct {
 	belief  atomic.Pointer[belief]  // nil until the store has told its time
 	verdict atomic.Pointer[verdict] // the latest
 
-	hasDated atomic.Bool // a commit
-	leaps    atomic.Uint64
-	origin   atomic.Int64 // the machine's time of day less its monotonic time, in nanoseconds
+	hasDated    atomic.Bool // a commit
+	datedLately atomic.Bool // since UncheckedCommits last looked
+	leaps       atomic.Uint64
+	origin      atomic.Int64 // the machine's time of day less its monotonic time, in nanoseconds
 
 	mu    sync.Mutex // orders changes of belief, and guards the rest
 	rival rival
 	dates habitWatch
 	ntp   ntpWatch
 	lead  lead
+	peers peerWatch
 	audit audit
 	asked Instant // see TakeTurnToAsk
+	// These are for UncheckedCommits.
+	unchecked time.Time
+	sounded   Instant
 }
 
 // belief is immutable.
@@ -98,6 +103,8 @@ type belief struct {
 
 	// steady is the machine's time when the store last bore it out, or zero if it never has.
 	steady reading
+	// thawedAt is when a witness last had the steady time put forward over a freeze.
+	thawedAt Instant
 	// synchronised says that NTP was found to keep the machine's time.
 	synchronised bool
 	// storeJumped says that the store's time has left the steady time faster than drift can explain.
@@ -135,6 +142,9 @@ func (b *belief) judge(machine reading) Status {
 	}
 	return Status{Upheld, skew}
 }
+
+// thawed reports whether the steady time allows for a freeze of which the machine's time of day knows nothing yet.
+func (b *belief) thawed() bool { return b.thawedAt != 0 && b.thawedAt == b.steady.at }
 
 func (b *belief) bearsOutSteady(now Instant) bool {
 	return b != nil && !b.steady.wall.IsZero() && b.admits(b.steady.carriedTo(now), now)
@@ -192,6 +202,15 @@ func (c *Checked) read() (wall time.Time, _ Status) {
 	}
 	machine := c.glance()
 	return machine.wall, b.judge(machine)
+}
+
+// StoreTimeAtMost returns the latest that the store's time of day can be, or false if the store has not told it.
+func (c *Checked) StoreTimeAtMost() (time.Time, bool) {
+	b, now := c.belief.Load(), c.machine.Now()
+	if b == nil {
+		return time.Time{}, false
+	}
+	return b.latest.Add(now.Sub(b.at) + b.drift(now) + Tolerance), true
 }
 
 // pairedClock is a Clock that can usually tell both times at once, for less than Now costs.
@@ -276,6 +295,9 @@ func (c *Checked) SurelyFreshFor() time.Duration {
 		c.Doubts() // which forgets any time that the clock has left by now
 		c.hasDated.Store(true)
 	}
+	if !c.datedLately.Load() {
+		c.datedLately.Store(true)
+	}
 	c.machine.Now()
 	return c.FreshFor()
 }
@@ -347,7 +369,8 @@ func (c *Checked) adoptLocked(old *belief, next belief, machine reading, sent In
 		next.steady, next.storeJumped = reading{}, false
 	}
 	next.synchronised = c.ntp.synchronised()
-	if next.synchronised && next.judge(machine).State != Agreed {
+	ntpIsBehind := next.thawed() && c.ntp.sampled[0] < next.thawedAt
+	if next.synchronised && !ntpIsBehind && next.judge(machine).State != Agreed {
 		next.steady, next.storeJumped, next.corroborated = machine, true, false
 	}
 	next.reviewTrial(old, machine)

@@ -92,6 +92,7 @@ type habitWatch struct {
 	habit            habit
 	success, failure mark
 	succeeded        bool // the last reply did
+	staleReplies     bool // the store says that its replies are
 	votes            int
 	wentBack         int
 	sinceWentBack    int
@@ -139,6 +140,7 @@ func (w *habitWatch) hearSuccess(date time.Time, sent, now Instant) {
 // readDateLocked learns from a date, and returns what it stands for.
 func (c *Checked) readDateLocked(d Date, sent, now Instant) Span {
 	before := c.dates.habit
+	c.dates.staleReplies = c.dates.staleReplies || d.Dating == Stale
 	if d.Dating == ClaimsAmazon || d.Dating == Unknown {
 		c.dates.hear(d, sent, now)
 	}
@@ -160,11 +162,27 @@ func (c *Checked) RoundsUp() bool {
 	return c.dates.roundsUp()
 }
 
-// WantsSuccess reports whether the date of a success would tell more than that of an error. While the habit is uncertain, they take turns.
-func (c *Checked) WantsSuccess() bool {
+// Request is a kind of request to the store.
+type Request int
+
+const (
+	FailingRead Request = iota // which is the cheapest
+	SuccessfulRead
+	Write
+)
+
+// BestDated returns the cheapest request whose reply has the store's most exact kind of date.
+// While it is uncertain whether the store is like Amazon, reads that fail and succeed take turns.
+func (c *Checked) BestDated() Request {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.dates.habit == likeAmazon || c.dates.habit == maybeAmazon && !c.dates.succeeded
+	switch w := &c.dates; {
+	case w.staleReplies:
+		return Write
+	case w.habit == likeAmazon, w.habit == maybeAmazon && !w.succeeded:
+		return SuccessfulRead
+	}
+	return FailingRead
 }
 
 // Coarsen lowers the precision of a witness's readings, from now on.

@@ -145,11 +145,19 @@ func restate(alleged, slewed time.Duration, o offset) time.Duration {
 	return max(alleged, o.least)
 }
 
+// move is a change of the clock's time.
+type move struct {
+	at Instant
+	by time.Duration
+}
+
 // audit applies the rule.
 type audit struct {
 	told       reading // the clock's time at the last review, or zero before any reply
 	floor      reading // no new doubt reaches back beyond this
 	slow, fast alibis
+	cleared    clearance
+	lastMove   move
 	open       *charge
 	ended      []Doubt
 
@@ -165,6 +173,21 @@ func later(a, b reading) reading {
 		return b
 	}
 	return a
+}
+
+func earlier(a, b reading) reading {
+	if b.at < a.at {
+		return b
+	}
+	return a
+}
+
+// alibiAgainst returns the last time at which the error that a witness alleges was ruled out.
+func (a *audit) alibiAgainst(o offset) reading {
+	if o.most < 0 {
+		return a.fast.against(-o.most)
+	}
+	return a.slow.against(o.least)
 }
 
 // accuse takes in a witness that contradicts the clock.
@@ -185,11 +208,7 @@ func (a *audit) accuseByDate(o offset) {
 
 // allege opens a doubt, or renews the open one.
 func (a *audit) allege(o offset) {
-	from, now := a.slow.against(o.least), a.told.at
-	if o.most < 0 {
-		from = a.fast.against(-o.most)
-	}
-	from = later(a.floor, from)
+	from, now := later(a.floor, a.alibiAgainst(o)), a.told.at
 	if a.open == nil {
 		a.open = &charge{from: from, opened: now, last: now}
 	} else if from.at < a.open.from.at {
@@ -228,7 +247,7 @@ func (a *audit) followDates(steady reading, skew time.Duration) {
 
 // forgetMisreadDates drops what such dates may have caused. If the clock is really wrong, later replies will say so.
 func (a *audit) forgetMisreadDates() {
-	a.slow, a.fast = alibis{}, alibis{}
+	a.slow, a.fast, a.cleared = alibis{}, alibis{}, clearance{}
 	if ch := a.open; ch != nil && ch.moved == 0 && max(ch.slow, ch.fast) <= MaxError && ch.within() <= 4*MaxError {
 		a.open = nil
 	}
@@ -249,6 +268,7 @@ func (a *audit) agree(o offset, sent Instant, awaitNTP bool) {
 	now, then := a.told.at, reading{a.told.carriedTo(sent), sent}
 	a.slow.note(o.most, then)
 	a.fast.note(-o.least, then)
+	a.cleared.note(o, then, now)
 	ch := a.open
 	if ch == nil || sent < ch.last || o.most > MaxError {
 		return
@@ -285,14 +305,17 @@ func (c *Checked) reviewLocked(machine reading) (agreed bool) {
 		status = b.judge(machine)
 	}
 	now, expected := reading{status.correct(machine.wall).Round(0), machine.at}, a.told.carriedTo(machine.at)
-	moved := now.wall.Sub(expected)
+	moved, lastMove := now.wall.Sub(expected), a.lastMove
+	if a.told.at != 0 && status.State != Disputed && moved.Abs() > Tolerance {
+		lastMove = move{now.at, moved}
+	}
 	switch {
 	case a.told.at == 0 || moved.Abs() > Tolerance && !c.hasDated.Load():
 		*a, c.lead, moved = audit{floor: now}, lead{}, 0
 	case status.State == Disputed: // nothing is dated by such a time
 		now.wall, moved = expected, 0
 	}
-	a.told = now
+	a.told, a.lastMove = now, lastMove
 	a.move(moved)
 	c.ntp.ask(c.machine, machine, a.open != nil)
 	if moved.Abs() > Tolerance && !c.ntp.synchronised() {
@@ -307,8 +330,8 @@ func (c *Checked) reviewLocked(machine reading) (agreed bool) {
 	case !b.bearsOutSteady(now.at) && !b.synchronised:
 		a.followDates(b.steady, status.Skew)
 		return false
-	case !b.contains(machine.wall, now.at) && !c.ntp.synchronised():
-		return true // the machine was set, against both its own earlier time and the dates
+	case b.thawed() || !b.contains(machine.wall, now.at) && !c.ntp.synchronised():
+		return true // the machine was frozen, or was set against both its own earlier time and the dates
 	}
 	a.accuse(offset{status.Skew, status.Skew})
 	return false
@@ -317,12 +340,13 @@ func (c *Checked) reviewLocked(machine reading) (agreed bool) {
 // hearLocked takes in what one reply shows, whose date may be so old. One that the belief has set aside can raise a doubt, but not settle one.
 func (c *Checked) hearLocked(reply estimate, age time.Duration, sent Instant, machine reading, accepted bool) {
 	a, agreed := &c.audit, c.reviewLocked(machine)
+	defer func() { a.cleared.trip = machine.at.Sub(sent) }()
 	o := offset{reply.earliest.Sub(a.told.wall), reply.latest.Sub(a.told.wall)}
 	if c.lead.follow(o, machine.at) {
 		c.leaps.Add(1)
 	}
 	var lag time.Duration
-	if c.ntp.synchronised() {
+	if c.ntp.synchronised() || c.peers.vouches(machine.at) {
 		lag = dateResolution - age // some servers renew their Date only once a second, and no freeze puts a clock ahead
 	}
 	o = o.less(c.lead.proved)
@@ -373,19 +397,9 @@ func (a *audit) unconfirmed() (since reading, _ bool) {
 	return since, a.vague > since.at
 }
 
-// BorneOut returns the last time at which replies ruled out all but a slight error. It is zero if there has been none.
-func (c *Checked) BorneOut() time.Time {
-	a, unlock := c.review()
-	defer unlock()
-	return a.borneOut().wall
-}
-
+// borneOut returns when replies last ruled out all but a slight error.
 func (a *audit) borneOut() reading {
-	both := a.slow.against(minStep)
-	if fast := a.fast.against(minStep); fast.at < both.at {
-		both = fast
-	}
-	return later(a.floor, both)
+	return later(a.floor, earlier(a.slow.against(minStep), a.fast.against(minStep)))
 }
 
 // Latest returns the latest that the time of day may be, if a witness has contradicted the clock, and otherwise its time.

@@ -166,7 +166,7 @@ func (p *Panel) LastThaw() Instant {
 // sitting is the goroutine that puts a Panel's questions.
 type sitting struct {
 	*Panel
-	own     Clock
+	own     *Checked
 	store   *Witness
 	answers chan answer
 	workers sync.WaitGroup
@@ -249,6 +249,7 @@ func (s *sitting) put(ctx context.Context, q *Question, w *Witness) {
 		a := answer{to: q, from: w, err: err}
 		if err == nil {
 			a.account = w.hear(testimony{asked, told, s.own.Now()})
+			s.own.heedWitness(a.account)
 		}
 		select {
 		case s.answers <- a:

@@ -39,8 +39,10 @@ type Cut struct {
 	State
 	Until base.Timestamp
 	// Sure is a time that has come, from which retention is counted. Until may be that of a commit by a wrong clock.
-	Sure    base.Timestamp
-	Release func()
+	Sure base.Timestamp
+	// Unchecked says that the database's store tells no time, so Until is by a clock that nothing has checked.
+	Unchecked bool
+	Release   func()
 	// Naming, unless it is nil, was read after Until. It may be wrong about the times up to Forgotten.
 	Naming    Naming
 	Forgotten base.Timestamp
@@ -146,6 +148,9 @@ func (r *round) run(ctx context.Context) (*Manifest, error) {
 		return nil, err
 	}
 	defer cut.Release()
+	if cut.Until, err = r.checkedUntil(ctx, cut); err != nil {
+		return nil, err
+	}
 	landmark, err := r.landmark(ctx, cut)
 	if err == nil {
 		err = r.enterNames(ctx, cut.Naming)
@@ -224,6 +229,19 @@ func (r *round) pin(ctx context.Context, m *Manifest) error {
 		pin.Expires = base.TimestampOf(pin.Since.Time().Add(PinLife))
 	}
 	return r.source.PinForBackup(ctx, pin, min(r.AtLeast, PinLife)/20)
+}
+
+// checkedUntil keeps a cut by an unchecked clock from claiming times that are yet to come by the clock of the backup's store.
+// Commits may still be made before those times, and a recovery would lack them.
+func (r *round) checkedUntil(ctx context.Context, cut Cut) (base.Timestamp, error) {
+	if !cut.Unchecked {
+		return cut.Until, nil
+	}
+	err := r.Backups.SyncClock(ctx, 0)
+	if latest, told := r.Backups.Clock().StoreTimeAtMost(); told {
+		return min(cut.Until, max(base.TimestampOf(latest), cut.Manifest.Archived.Time)), err
+	}
+	return cut.Until, err
 }
 
 // draft returns the next manifest, but for what it declares dead.

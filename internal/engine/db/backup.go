@@ -47,7 +47,8 @@ func (d *DB) Cut(ctx context.Context) (backup.Cut, error) {
 	if err != nil {
 		return backup.Cut{}, err
 	}
-	return backup.Cut{State: state, Until: max(until, state.Manifest.Archived.Time), Sure: d.believable(until), Release: release}, nil
+	vouched, _ := d.env.CheckClock()
+	return backup.Cut{State: state, Until: max(until, state.Manifest.Archived.Time), Sure: d.believable(until), Unchecked: !vouched, Release: release}, nil
 }
 
 // believable holds a time back, if no store vouches for the clock, to what the collector has believed and the time that this

@@ -70,6 +70,32 @@ func (e *Env) awaitTime(ctx context.Context, at base.Timestamp) error {
 	return clock.Sleep(ctx, min(at.Time().Sub(e.Clock.Wall()), clock.MaxError))
 }
 
+// WatchClock checks the times of a quiet node's commits, and stores whatever the clock has learnt
+// about any commits, before that can be lost with the process. A node calls it every second or so.
+func (e *Env) WatchClock(ctx context.Context) error { return e.watchClock(ctx, false) }
+
+func (e *Env) watchClock(ctx context.Context, last bool) error {
+	checked := e.Store.Clock()
+	if by, due := checked.UncheckedCommits(last); due {
+		if err := e.Store.SoundClock(ctx, by); err != nil {
+			return fmt.Errorf("asking the store for the time: %w", err)
+		}
+	}
+	doubts := checked.Doubts()
+	if known := e.knownDoubts.Swap(&doubts); known == nil || !slices.Equal(*known, doubts) {
+		for _, d := range e.openDatabases() {
+			d.doubtNews.notify()
+		}
+	}
+	return e.LeaveNotes(ctx)
+}
+
+func (e *Env) openDatabases() []*DB {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Collect(maps.Keys(e.open))
+}
+
 // stepTrial is how long a step forward must last to be believed, if no store can bear it out.
 const stepTrial = 24 * time.Hour
 
@@ -111,11 +137,8 @@ func (d *DB) ClockIsBehindCommits() bool {
 	if clock.Latest(e.Clock).Sub(e.Clock.Wall()) > DumpSkew { // so another node's may have
 		return true
 	}
-	e.mu.Lock()
-	open := slices.Collect(maps.Keys(e.open))
-	e.mu.Unlock()
 	var latest base.Timestamp
-	for _, other := range open {
+	for _, other := range e.openDatabases() {
 		last := other.writer.Last()
 		if other.Visible() < last.Seq {
 			last.Time = base.TimestampOf(last.Time.Time().Add(-wal.LongestLead))

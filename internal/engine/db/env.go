@@ -80,6 +80,7 @@ type Env struct {
 	landmark     atomic.Value                  // a string
 	former       formerStints
 	unstepped    unstepped
+	knownDoubts  atomic.Pointer[[]clock.Doubt] // at the last WatchClock
 
 	mu   sync.Mutex
 	open map[*DB]struct{}
@@ -109,12 +110,13 @@ func NewEnv(cfg EnvConfig) *Env {
 	return e
 }
 
-// Close ends the node's shared logs. Call it after closing the databases. Once ctx has
-// ended, it stops the logs as a crash would.
+// Close ends the node's shared logs, and checks the times of its last commits. Call it after closing the databases.
+// Once ctx has ended, it stops the logs as a crash would.
 func (e *Env) Close(ctx context.Context) {
 	if e.pool != nil {
 		e.pool.Close(ctx)
 	}
+	_ = e.watchClock(ctx, true) // a store that is out must not keep the node from stopping
 }
 
 // SharedLogStats counts what has happened to the node's shared logs.

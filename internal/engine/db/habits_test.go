@@ -1,6 +1,7 @@
 package db_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,17 @@ import (
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 )
+
+// stamped is a slow bucket whose reads tell when their objects were written, as those of its Memory do.
+type stamped struct {
+	objstore.Bucket
+	memory *simstore.Memory
+}
+
+func (b stamped) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	_, _ = b.memory.Get(ctx, name, r)
+	return b.Bucket.Get(ctx, name, r)
+}
 
 // withEachHabit runs a test beside each service, at its usual latency, with NTP and without. start opens the database on a new node.
 func withEachHabit(t *testing.T, test func(start func() timed)) {
@@ -30,7 +42,7 @@ func withEachHabit(t *testing.T, test func(start func() timed)) {
 						if ntp {
 							cfg.Clock = clock.Sampled{Clock: s.machine, Every: 16 * time.Second}
 						}
-						client := objstore.NewClient(simstore.Dated{Bucket: store.Bucket("a"), Now: dates.Wall, Habit: habit}, cfg)
+						client := objstore.NewClient(simstore.Dated{Bucket: stamped{store.Bucket("a"), bucket}, Now: dates.Wall, Habit: habit}, cfg)
 						env := db.NewEnv(db.EnvConfig{Store: client, Cache: dbtest.NewEnv(t, bucket).Cache})
 						s.source = &source{t: t, bucket: bucket, env: env, DB: dbtest.OpenIn(t, env, id, db.Options{})}
 						s.ok(client.SyncClock(t.Context(), 0))

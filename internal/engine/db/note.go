@@ -118,7 +118,7 @@ func (f *formerStints) review(checked *clock.Checked, visit func(*formerStint)) 
 }
 
 // LeaveNotes tells the later owners of this node's former databases what its clock has learnt since.
-// A node calls it every second or so. It sends nothing unless the clock is, or has been, in doubt.
+// It sends nothing unless the clock is, or has been, in doubt.
 func (e *Env) LeaveNotes(ctx context.Context) error {
 	e.Store.ReviewClock(ctx)
 	due := make(map[*formerStint][]note)
@@ -153,25 +153,51 @@ func (t *tenure) readNotes(ctx context.Context) error {
 	}
 	var found []note
 	t.env.former.review(checked, func(s *formerStint) { found = append(found, s.notes...) }) // which no listing need show yet
+	stored, err := listNotes(ctx, t.log.Store, lineage)
+	if err != nil {
+		return err
+	}
+	found = append(slices.DeleteFunc(found, func(n note) bool { return !n.concerns(lineage) }), stored...)
+	for old := t.notes.Load(); !t.notes.CompareAndSwap(old, old.with(found, checked.Now())); {
+		old = t.notes.Load()
+	}
+	t.doubtNews.notify()
+	return nil
+}
+
+func (n note) concerns(lineage layout.Lineage) bool {
+	return n.db == lineage.Owner(base.ObjectID{Epoch: n.epoch})
+}
+
+func listNotes(ctx context.Context, store *objstore.Client, lineage layout.Lineage) (found []note, _ error) {
 	for _, of := range append(slices.Clip(lineage.Ancestors), layout.Ancestor{DB: lineage.DB}) {
-		err := t.log.Store.Walk(ctx, layout.NotePrefix(of.DB), func(page []objstore.Entry) (string, error) {
+		err := store.Walk(ctx, layout.NotePrefix(of.DB), func(page []objstore.Entry) (string, error) {
 			for _, entry := range page {
-				if n, ok := parseNote(of.DB, entry.Name); ok {
+				if n, ok := parseNote(of.DB, entry.Name); ok && n.concerns(lineage) {
 					found = append(found, n)
 				}
 			}
 			return page[len(page)-1].Name, nil
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	found = slices.DeleteFunc(found, func(n note) bool { return n.db != lineage.Owner(base.ObjectID{Epoch: n.epoch}) })
-	for old := t.notes.Load(); !t.notes.CompareAndSwap(old, old.with(found, checked.Now())); {
-		old = t.notes.Load()
+	return found, nil
+}
+
+// StoredDoubts returns the doubts that a store has about a database's commits. It does not open the database.
+func StoredDoubts(ctx context.Context, store *objstore.Client, id base.DatabaseID) ([]manifest.Doubt, error) {
+	if listed, err := store.List(ctx, layout.ManifestPrefix(id), "", 1); len(listed) == 0 { // a replica of the bucket may lack it
+		return nil, err
 	}
-	t.doubtNews.notify()
-	return nil
+	m, err := manifest.Newest(ctx, store, id)
+	if err != nil {
+		return nil, err
+	}
+	found, err := listNotes(ctx, store, m.Lineage)
+	read := new(notes).with(found, 0)
+	return slices.DeleteFunc(slices.Concat(m.Doubts, read.raised), func(d manifest.Doubt) bool { return read.cleared[d.Epoch] }), err
 }
 
 func (old *notes) with(found []note, now clock.Instant) *notes {

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -50,6 +51,17 @@ func (d Doubt) Covers(at base.Timestamp) bool { return d.From <= at && !d.EndsBy
 
 // EndsBy reports whether the period is over at a time.
 func (d Doubt) EndsBy(at base.Timestamp) bool { return !d.Open() && d.Until <= at }
+
+// HowLate returns how much earlier than its date, at most, some doubts allow a commit to have been made.
+func HowLate(date base.Timestamp, doubts []Doubt) (late time.Duration) {
+	for _, d := range doubts {
+		if d.Late && d.Covers(date) {
+			sinceStart := date.Time().Sub(d.From.Time())
+			late = max(late, min(cmp.Or(d.Within, sinceStart), sinceStart))
+		}
+	}
+	return late
+}
 
 // ErrPurged means that a database was dropped, and its retention has ended.
 var ErrPurged = errors.New("database has been purged")

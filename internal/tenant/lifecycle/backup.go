@@ -113,7 +113,7 @@ func (u unexpired) Cut(ctx context.Context) (backup.Cut, error) {
 	if err = u.manager.checkNotExpired(ctx, u.ID(), u.name); err != nil {
 		cut.Release()
 	} else if state := u.manager.System.Last(); keepsHistoryOfNames(state) {
-		cut.Naming, cut.Forgotten = namingOf(state, u.ID()), state.Forgotten
+		cut.Naming, cut.Forgotten = namingOf(state, u.ID(), cut.Manifest.Doubts), state.Forgotten
 	} else if u.departed != 0 { // without a Naming, and in release 0.3.0, the holder whose periods end last is taken to have the name
 		cut.Until = min(cut.Until, max(u.departed, cut.Manifest.Horizon))
 	}
@@ -124,7 +124,8 @@ func (u unexpired) Cut(ctx context.Context) (backup.Cut, error) {
 func keepsHistoryOfNames(state *system.State) bool { return state.Active(version.Release040) }
 
 // namingOf returns the times for which system.State.Holder gives a database, or calls it one of several.
-func namingOf(state *system.State, id base.DatabaseID) backup.Naming {
+// If the database's own doubts say that it may have got a name sooner than is recorded, it claims those times too.
+func namingOf(state *system.State, id base.DatabaseID, doubts []manifest.Doubt) backup.Naming {
 	d, _ := state.WithID(id.String())
 	naming := backup.Naming{}
 	for _, name := range append(state.NamesLostAfter(id, beforeAll), d.Name) {
@@ -132,6 +133,9 @@ func namingOf(state *system.State, id base.DatabaseID) backup.Naming {
 		var from base.Timestamp
 		holders := state.Holders(name)
 		for i, h := range holders {
+			if i+1 < len(holders) && holders[i+1].ID == id {
+				h.Doubt = max(h.Doubt, manifest.HowLate(h.Succeeded, doubts))
+			}
 			after, until := h.Passing()
 			if i == len(holders)-1 {
 				until = backup.End

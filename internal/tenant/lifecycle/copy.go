@@ -98,7 +98,7 @@ func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as
 	defer release()
 	retention := state.Retention(from.ID, s.Retention)
 	if at != present {
-		if err := cmp.Or(d.CheckWindow(at, retention), checkFound(state, source, at)); err != nil {
+		if err := cmp.Or(d.CheckWindow(at, retention), checkFound(state, source, at), checkNextHolder(ctx, s.Env.Store, state, source, at)); err != nil {
 			return Copy{}, err
 		}
 	}

@@ -10,7 +10,10 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/gc"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -46,6 +49,27 @@ func find(state *system.State, name string, at base.Timestamp) (system.Database,
 		return d, nil
 	}
 	return holder, fmt.Errorf("%w: the retention has ended of the one that was called %q at %v", ErrNotFound, name, at)
+}
+
+// checkNextHolder refuses what find has returned for a name, if the name may already have passed on. The handover was dated
+// by the clock of the next holder's owner, and its record lacks any doubt that arose later, or before varve upgrade.
+// If it was dated too early instead, find has returned the next holder, whose own doubts refuse the time.
+func checkNextHolder(ctx context.Context, store *objstore.Client, state *system.State, name string, at base.Timestamp) error {
+	holders := state.Holders(name)
+	i := slices.IndexFunc(holders, func(h system.Former) bool { return h.Succeeded >= at })
+	if i < 0 || i+1 == len(holders) {
+		return nil
+	}
+	old, next := holders[i], holders[i+1]
+	doubts, err := db.StoredDoubts(ctx, store, next.ID)
+	if err != nil {
+		return fmt.Errorf("checking when %q passed to database %v, which a database's ID would spare: %w", name, next.ID, err)
+	}
+	old.Doubt = manifest.HowLate(old.Succeeded, doubts)
+	if after, _ := old.Passing(); at > after {
+		return fmt.Errorf("%w: %w", ErrInvalid, &system.AmbiguousError{At: at, Old: []system.Database{old.Database}, New: next.Database})
+	}
+	return nil
 }
 
 // checkFound refuses what find has returned for a name, if the records that it went by may be incomplete.

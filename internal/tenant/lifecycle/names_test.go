@@ -234,12 +234,19 @@ func TestAnIDNeverLeadsToADatabaseThatHasItForAName(t *testing.T) {
 }
 
 func TestANameIsRefusedNearAHandoverThatWasDatedInDoubt(t *testing.T) {
-	handOverInDoubt(t, version.Latest, 5*time.Second)
-	handOverInDoubt(t, version.Latest, -5*time.Second)
+	for _, at := range []version.Cluster{version.Latest, version.Release030} { // at which the record of a name has no room for a doubt
+		handOverInDoubt(t, at, 5*time.Second, false)
+	}
+	handOverInDoubt(t, version.Latest, -5*time.Second, false)
+}
+
+func TestANameIsRefusedNearAHandoverWhoseDateIsDoubtedLater(t *testing.T) {
+	handOverInDoubt(t, version.Latest, 800*time.Millisecond, true)
 }
 
 // handOverInDoubt has a name pass while the store's dates say that the clock of the new holder's owner is wrong.
-func handOverInDoubt(t *testing.T, at version.Cluster, wrongBy time.Duration) {
+// If unseen is set, the replies to the handover itself are too coarse to show that.
+func handOverInDoubt(t *testing.T, at version.Cluster, wrongBy time.Duration, unseen bool) {
 	synctest.Test(t, func(t *testing.T) {
 		dates, vault := clock.NewFaulty(clock.Runtime()), simstore.NewMemory()
 		cfg := dbtest.NewEnv(t, simstore.NewMemory()).EnvConfig
@@ -258,8 +265,19 @@ func handOverInDoubt(t *testing.T, at version.Cluster, wrongBy time.Duration) {
 		synctest.Wait()
 		time.Sleep(time.Millisecond) // or a reply of this very instant might vouch for the clock
 		dates.Set(-wrongBy, 0)
+		if unseen {
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1850 * time.Millisecond)))
+		}
 		r.must(r.Rename(r.ctx, "next", "", "shop", false))
-		dated := r.state().Holders("shop")[0].Succeeded
+		record := r.state().Holders("shop")[0]
+		if unseen && record.Doubt != 0 {
+			t.Fatal("the record has the doubt")
+		}
+		dated := record.Succeeded
+		for range 3 {
+			time.Sleep(time.Second)
+			r.must(r.Env.WatchClock(r.ctx))
+		}
 		time.Sleep(time.Minute)
 		r.backUp("old", false)
 		r.backUp("shop", false)

@@ -90,7 +90,7 @@ func (s *Manager) findReplicated(ctx context.Context, store *backup.Store, r Rec
 		return fmt.Errorf("%w: it is at cluster version %d, and this cluster at %d", backup.ErrRefused, state.ClusterVersion(), here)
 	}
 	source, err := find(state, r.Database, r.At)
-	if err = cmp.Or(err, checkFound(state, r.Database, r.At)); err != nil && source.ID.UnmarshalText([]byte(r.Database)) != nil { // its name may not have been replicated
+	if err = cmp.Or(err, checkFound(state, r.Database, r.At), checkNextHolder(ctx, store.Whole, state, r.Database, r.At)); err != nil && source.ID.UnmarshalText([]byte(r.Database)) != nil { // its name may not have been replicated
 		return fmt.Errorf("%w%s", err, strings.Join(append([]string{""}, lostChanges(names, r.At)...), "; "))
 	}
 	into.result, into.settings = Recovered{Source: source.ID, Grants: s.Grants(state, source.Name)}, state.Settings(source.ID)

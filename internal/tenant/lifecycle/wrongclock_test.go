@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -45,6 +46,35 @@ func TestARoundUnderAClockThatStartedAheadExpiresNothingAndTheNextTakesBackItsCl
 		time.Sleep(time.Minute)
 		if periods := r.backUp("shop", false).Periods; !periods.Hold(at) || periods.Until() > base.TimestampOf(time.Now()) {
 			r.t.Errorf("at %v the backup holds %v", time.Now(), periods)
+		}
+	})
+}
+
+func TestARoundClaimsNoTimeThatIsYetToComeByTheClockOfTheBackupsStore(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		open := r.Env.OpenStore
+		r.Env.OpenStore = func(ctx context.Context, url string) (objstore.Bucket, error) {
+			vault, err := open(ctx, url)
+			return simstore.Dated{Bucket: vault, Now: time.Now}, err
+		}
+		r.create("shop")
+		r.say("shop", "early")
+		time.Sleep(time.Minute)
+		if ahead := time.Until(r.backUpAhead("shop", 28*24*time.Hour).Periods.Until().Time()); ahead.Abs() > clock.MaxError {
+			r.t.Errorf("the backup ends %v from now", ahead)
+		}
+	})
+}
+
+// Where neither store tells the time, this looks just like a process that has started with its clock ahead.
+func TestARoundAfterALongStopClaimsThePresent(t *testing.T) {
+	withVault(t, func(r *rig, _ *simstore.Store) {
+		r.create("shop")
+		r.say("shop", "early")
+		r.node.Release(r.open("shop").ID())
+		time.Sleep(30 * time.Minute)
+		if behind := time.Since(r.backUpAhead("shop", 0).Periods.Until().Time()); behind > time.Minute {
+			r.t.Errorf("the backup ends %v ago", behind)
 		}
 	})
 }

@@ -5,6 +5,7 @@ package doctor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
 )
@@ -40,6 +40,8 @@ type Check struct {
 type Config struct {
 	Bucket objstore.Bucket
 	Pace   wal.Pace
+	// Clock is the machine's, if it is nil.
+	Clock clock.Clock
 	// Timeout bounds each check.
 	Timeout time.Duration
 	// OnCheck hears of each check as it ends.
@@ -55,7 +57,7 @@ type examination struct {
 
 // Examine returns the failure of a check both in the report and as its error.
 func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
-	e := &examination{Config: cfg, client: objstore.NewClient(cfg.Bucket, objstore.Config{})}
+	e := &examination{Config: cfg, client: objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock})}
 	defer func() { // what this leaves, the next node to start will delete
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
 		defer cancel()
@@ -71,7 +73,7 @@ func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 		{"atomic create", e.race, "The store must refuse to create a name that is taken (on S3, with 412 for If-None-Match: *)."},
 		{"missing name", e.missing, "No database would open after a crash. On S3, grant s3:ListBucket on the whole bucket, with no condition on the prefix."},
 		{"listing order", e.order, "Recovery and collection need listings in order, from start-after. See docs/stores.md for stores that lack them."},
-		{"clock", e.clock, "Set this machine's clock by NTP. A node refuses commits while it is this far out."},
+		{"clock", e.clock, "Set this machine's clock, and the store's, by NTP. Let no proxy change the Date header."},
 		{"small writes", e.timeCreates, "The store is failing too many requests to be measured. Try again, or look at its own health."},
 		{"small reads", e.timeReads, "The store is failing too many requests to be measured. Try again, or look at its own health."},
 		{"large objects", e.timeTransfers, "Checkpoints write objects of this size. Look for a proxy that limits them, or a slow link."},
@@ -157,13 +159,47 @@ func (e *examination) order(ctx context.Context) (string, error) {
 	return "new objects are listed in order, from the start and from a name", e.client.AwaitListings(ctx)
 }
 
-func (e *examination) clock(context.Context) (string, error) {
-	status := e.client.Clock().Status()
-	if status.State == clock.Unchecked {
+// clock fails if the store's replies would put a node's commit times in doubt. Some stores take seconds to show how
+// they date their replies, so it passes as soon as the clock has been free of doubt for a while.
+func (e *examination) clock(ctx context.Context) (string, error) {
+	const calmEnough, patience, pause = 1200 * time.Millisecond, 10 * time.Second, 50 * time.Millisecond
+	checked := e.client.Clock()
+	if checked.Status().State == clock.Unchecked && !checked.Contested() {
 		return "the store does not tell its time, so nothing will catch a wrong clock", nil
 	}
-	_, err := db.NewEnv(db.EnvConfig{Store: e.client}).CheckClock()
-	return fmt.Sprintf("within %v of the store's", status.Skew.Abs().Truncate(time.Second)+time.Second), err
+	checked.SurelyFreshFor() // as for a commit, after which the clock forgets no doubt
+	known := 0
+	inDoubt := func() bool {
+		before, doubts := known, checked.Doubts()
+		known = len(doubts)
+		return checked.Status().State != clock.Agreed || known > before || known > 0 && doubts[known-1].Until.IsZero()
+	}
+	for began, calm := time.Now(), time.Now(); ; {
+		_, err := e.client.List(ctx, objstore.ProbeName(), "", 1)
+		err = cmp.Or(err, e.client.ProbeMissing(ctx), clock.Sleep(ctx, pause))
+		long := time.Since(calm) >= calmEnough
+		if err == nil && long {
+			err = e.client.SoundClock(ctx, checked.Wall())
+		}
+		switch doubted := inDoubt(); {
+		case err != nil:
+			return "", err
+		case !doubted && long:
+			return "the store's dates bear it out, so restores can be exact", nil
+		case doubted && time.Since(began) >= patience:
+			return "", errDatesDiffer(checked.Status())
+		case doubted:
+			calm = time.Now()
+		}
+	}
+}
+
+func errDatesDiffer(status clock.Status) error {
+	outcome := "restores to a time of day would be refused"
+	if status.State == clock.Disputed {
+		outcome = "a node would refuse commits"
+	}
+	return fmt.Errorf("the store's dates differ from this machine's clock by about %v, so %s", status.Skew.Abs().Round(100*time.Millisecond), outcome)
 }
 
 func (e *examination) delete(ctx context.Context) (string, error) {

@@ -32,7 +32,7 @@ func examine(t *testing.T, faults simstore.Faults, wrap func(objstore.Bucket) ob
 		if wrap != nil {
 			bucket = wrap(bucket)
 		}
-		report, err = Examine(t.Context(), Config{Bucket: bucket, Pace: wal.DefaultPace, Timeout: 20 * time.Second, OnCheck: func(Check) {}})
+		report, err = Examine(t.Context(), Config{Bucket: bucket, Clock: clock.Runtime(), Pace: wal.DefaultPace, Timeout: 20 * time.Second, OnCheck: func(Check) {}})
 		store.SetFaults(simstore.Faults{})
 		entries, _ := bucket.List(t.Context(), "", "", objstore.MaxBatch)
 		left = len(entries)
@@ -158,6 +158,20 @@ func TestRequestsThatTheTimeLimitEndsHaveNotFailed(t *testing.T) {
 	for _, check := range report.Checks {
 		if strings.Contains(check.Detail, "failed") || check.Name == "small writes" && !strings.Contains(check.Detail, "--timeout") {
 			t.Errorf("%s: %s", check.Name, check.Detail)
+		}
+	}
+}
+
+func TestAStoreFailsIfItsDatesWouldRaiseADoubt(t *testing.T) {
+	for _, habit := range simstore.Habits {
+		for _, ahead := range []time.Duration{0, 500 * time.Millisecond, -500 * time.Millisecond, 30 * time.Second, time.Hour} {
+			report, left, err := examine(t, simstore.Faults{Latency: simstore.Typical().Latency}, func(b objstore.Bucket) objstore.Bucket {
+				return simstore.Dated{Bucket: b, Now: func() time.Time { return time.Now().Add(ahead) }, Habit: habit}
+			})
+			last := report.Checks[len(report.Checks)-1]
+			if refused := last.Name == "clock" && strings.Contains(last.Detail, "dates differ"); refused != (ahead != 0) || refused != (err != nil) || left > 0 {
+				t.Errorf("%s with dates %v ahead: the last check is %+v, and %d objects are left", habit, ahead, last, left)
+			}
 		}
 	}
 }

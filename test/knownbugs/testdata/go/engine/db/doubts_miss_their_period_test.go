@@ -50,19 +50,3 @@ func TestKnownBugASmallStepLeavesEarlierHistoryOutOfDoubt(t *testing.T) {
 		}
 	})
 }
-
-// The store replies at once. What its dates show depends on where in their second the requests fall.
-func TestKnownBugARestoreSeesAnErrorOfUnderTwiceTheTolerance(t *testing.T) {
-	// Shows as: the value is "thawed", and not "before"
-	for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 10 * time.Millisecond {
-		withClocks(t, func(s timed) {
-			s.write("before")
-			time.Sleep(3*time.Second + phase)
-			during := s.freeze(170 * time.Millisecond)
-			s.write("thawed")
-			if _, err := s.restore(during); err == nil {
-				s.wantAsOf(during, "before")
-			}
-		})
-	}
-}
