@@ -347,6 +347,17 @@ func TestMovingInKeepsEveryValue(t *testing.T) {
 	})
 }
 
+func TestMovingInKeepsPartialDates(t *testing.T) {
+	t.Parallel()
+	const fill = "SET sql_mode = ''; INSERT INTO t (d, m) VALUES ('%d-00-00', '1961-05-00'), ('%[1]d-05-00', '1961-00-31'); UPDATE t SET j = JSON_ARRAY(d, m);"
+	m := newMoving(t, startOldMySQL(t), startLoneNode(t), "shop")
+	m.inSession("CREATE TABLE t (d DATE PRIMARY KEY, m DATETIME(3), j JSON);" + fmt.Sprintf(fill, 1961))
+	m.copyThenStop()
+	m.inSession(fmt.Sprintf(fill, 1962) + "DELETE FROM t WHERE d = '1961-05-00'")
+	m.cutOver(0)
+	m.expectEqual()
+}
+
 func TestMovingInKeepsTheTypesInDocuments(t *testing.T) {
 	t.Parallel()
 	scalars := strings.Split(`DATE '2027-01-04'|'2027-01-04'|TIME '-01:02:03.5'|NOW()|stamp|flags|1.25|1.50|1.25e0|2e0|1/3|CAST(7 AS DECIMAL)|7|CAST(7 AS UNSIGNED)|-70000|`+
@@ -593,7 +604,7 @@ func TestMovingInListsEveryProblem(t *testing.T) {
 	m.start("--from", "mysql://guarded@"+m.old.address+"/old_shop").expect(4, "the source: .*Access denied")
 
 	m = newMoving(t, m.old, m.node, "dated")
-	m.inSession("SET sql_mode = ''; CREATE TABLE t (born DATE); INSERT INTO t VALUES ('2027-00-00')")
+	m.inSession("SET sql_mode = ''; CREATE TABLE t (born DATETIME); INSERT INTO t VALUES ('2027-00-00 10:00:00')")
 	m.start().expect(1, "table t: .*2027-00-00")
 	execute(t, clustertest.Connect(t, m.node, ""), "CREATE DATABASE dated; CREATE TABLE dated.precious (id INT)")
 	m.start().expect(1, "is not empty")

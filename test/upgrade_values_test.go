@@ -30,6 +30,11 @@ func TestUpgradeForwardsValuesIntact(t *testing.T) {
 			expectBytesIntact(t, db)
 			expectKeptBytesIntact(t, db)
 			expectNoPretendedLock(t, db)
+			if through == upgraded {
+				expectNewSyntaxRefused(t, db)
+			} else {
+				expectNothingNewStored(t, clustertest.Connect(t, c.members[owner].mysql, database))
+			}
 		})
 	}
 }
@@ -172,4 +177,33 @@ func TestUpgradeLetsATemporaryTableMoveToThePreviousRelease(t *testing.T) {
 	execute(t, db, "CREATE DATABASE d; USE d; CALL varve.move('d', '"+names[1]+"')")
 	execute(t, db, "CREATE TEMPORARY TABLE t (n INT, g INT AS (n + 1) STORED); INSERT INTO t (n) VALUES (1); CALL varve.move('d', '"+names[0]+"')")
 	expectRows(t, db, "SELECT * FROM t", "1|2")
+}
+
+// expectNewSyntaxRefused requires a clear error that leaves the transaction open, for what the owner could not parse.
+func expectNewSyntaxRefused(t *testing.T, db *sql.DB) {
+	execute(t, db, "CREATE TABLE novel (id INT)")
+	tx, err := db.Begin()
+	must(t, err)
+	_, err = tx.Exec("INSERT novel VALUES (1)")
+	must(t, err)
+	if _, err := tx.Exec("SELECT JSON_VALUE('1', '$' RETURNING SIGNED) FROM novel"); err == nil || !strings.Contains(err.Error(), "varve upgrade") {
+		t.Errorf("JSON_VALUE with RETURNING: %v", err)
+	}
+	must(t, tx.Commit())
+}
+
+// expectNothingNewStored requires an upgraded owner to store nothing that the previous release could not read.
+func expectNothingNewStored(t *testing.T, db *sql.DB) {
+	execute(t, db, "CREATE TABLE novel (j JSON, d DATE, s TEXT); INSERT novel (s) VALUES ('1961-00-00')")
+	for _, statement := range []string{
+		"CREATE VIEW v AS SELECT JSON_VALUE(j, '$' RETURNING SIGNED) n FROM novel",
+		"ALTER TABLE novel ADD n INT AS (JSON_VALUE(j, '$' RETURNING SIGNED))",
+		"INSERT novel (d) VALUES ('1961-00-00')",
+		"ALTER TABLE novel ADD e DATE DEFAULT '1961-00-00'",
+		"ALTER TABLE novel MODIFY s DATE",
+	} {
+		if _, err := db.Exec("SET sql_mode = ''; " + statement); err == nil || !strings.Contains(err.Error(), "varve upgrade") {
+			t.Errorf("%s: %v", statement, err)
+		}
+	}
 }

@@ -66,7 +66,7 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		}
 		return b.resolve(s, ast)
 	case parse.TypedLiteral:
-		if err := expr.CheckLiteral(strings.ToUpper(ast.Type.Type), string(ast.Expr.(*sqlparser.SQLVal).Val)); err != nil {
+		if err := expr.CheckLiteral(b.ctx, strings.ToUpper(ast.Type.Type), string(ast.Expr.(*sqlparser.SQLVal).Val)); err != nil {
 			fail(err)
 		}
 		return b.scalar(s, ast.ConvertExpr)

@@ -51,7 +51,7 @@ func IsBuiltIn(ctx *sql.Context, name string) bool {
 	name = strings.ToLower(name)
 	_, needsWindow := windowFunctions[name]
 	return (&expr.Builder{Ctx: ctx}).IsBuiltIn(name) || needsWindow || expr.IsAggregate(name) ||
-		slices.Contains([]string{"date_add", "date_sub", "grouping", "any_value", parse.MemberOf}, name)
+		slices.Contains([]string{"date_add", "date_sub", "grouping", "any_value", parse.MemberOf, parse.JSONValue}, name)
 }
 
 // Unqualified is Statement.Unqualified, unless that would turn the call of a stored function into that of a built-in one.

@@ -279,6 +279,9 @@ func (t translator) call(e *sqlparser.FuncExpr) (expr.Expr, error) {
 	if name == parse.MemberOf && len(args) == 2 {
 		return t.build.MemberOf(t.operand(args[0]), t.operand(args[1]))
 	}
+	if name == parse.JSONValue {
+		return t.jsonValue(args)
+	}
 	if back, shifts := map[string]bool{"date_add": false, "adddate": false, "date_sub": true, "subdate": true}[name]; shifts && len(args) == 2 {
 		if interval, ok := args[1].(*sqlparser.IntervalExpr); ok {
 			return t.shift(args[0], interval.Expr, interval.Unit, back)

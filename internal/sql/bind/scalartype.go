@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -54,6 +55,33 @@ func (t translator) cast(e sqlparser.Expr, to *sqlparser.ConvertType) (_ expr.Ex
 		return nil, err
 	}
 	return t.build.Convert(t.operandAs(e, target, expr.InCast), target), nil
+}
+
+// jsonValue binds the arguments of a parse.JSONValue.
+func (t translator) jsonValue(args []sqlparser.Expr) (expr.Expr, error) {
+	var cast *sqlparser.ConvertExpr
+	if len(args) == 7 {
+		cast, _ = args[2].(*sqlparser.ConvertExpr)
+	}
+	if cast == nil { // the name came in backquotes
+		return nil, errNoFunction.New("FUNCTION %s does not exist", parse.JSONValue)
+	}
+	typed, err := t.cast(cast.Expr, cast.Type)
+	if err != nil {
+		return nil, err
+	}
+	to := typed.Type()
+	if text, isString := to.(sql.StringType); isString {
+		collation := text.Collation()
+		if strings.EqualFold(cast.Type.Type, "char") && cast.Type.Charset == "" {
+			collation = sql.Collation_utf8mb4_0900_bin
+		}
+		if to, err = expr.StringOf(collation, lengthOf(cast.Type.Length, -1)); err != nil {
+			return nil, err
+		}
+	}
+	operands := []expr.Expr{t.operandAs(args[0], t.build.TextType(), expr.AsSent), t.operandAs(args[1], t.build.TextType(), expr.AsSent)}
+	return t.build.JSONValue(to, append(operands, t.operands(args[3:]...)...))
 }
 
 // DeclaredType returns the type that a column or a variable is declared with. Text

@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/partial"
 )
 
 // The types of MySQL's binary JSON. That of a large object or array follows the small one's, and an unsigned integer's the signed one's.
@@ -140,6 +141,9 @@ func opaqueOf(t document.Type, text string) jsonValue {
 	var packed int64 // of the zero date, which does not parse
 	if moment, err := time.Parse(layout, text); err == nil {
 		packed = packDatetime(moment)
+	} else if year, month, day := 0, 0, 0; !strings.HasPrefix(text, "0000-00-00") {
+		fmt.Sscanf(text, "%d-%d-%d", &year, &month, &day)
+		packed = packDatetime(partial.Date(year, month, day))
 	}
 	return opaque(code, le.AppendUint64(nil, uint64(packed)))
 }

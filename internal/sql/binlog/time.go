@@ -4,16 +4,15 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/partial"
 )
 
 // fractionBits is how many low bits of a packed time hold its microseconds.
 const fractionBits = 24
 
 func dateOf(t time.Time) (year, month, day int64) {
-	if t.Year() < 0 { // 0000-00-00 is kept as the day before a month before the year 0
-		return 0, 0, 0
-	}
-	y, m, d := t.Date()
+	y, m, d := partial.Parts(t)
 	return int64(y), int64(m), int64(d)
 }
 
@@ -33,6 +32,9 @@ func packTime(micros int64) int64 {
 
 func packDatetime(t time.Time) int64 {
 	year, month, day := dateOf(t)
+	if partial.Rank(t) > 0 {
+		t = time.Time{} // midnight
+	}
 	hour, minute, second := t.Clock()
 	return ((year*13+month)<<5|day)<<(17+fractionBits) | packTime(int64(hour*3600+minute*60+second)*1e6+int64(t.Nanosecond()/1e3))
 }
@@ -44,7 +46,7 @@ func appendFraction(dst []byte, micros int64, digits int) []byte {
 }
 
 func appendDatetime(dst []byte, t time.Time, digits int) []byte {
-	return appendFraction(appendBig(dst, uint64(packDatetime(t)>>fractionBits+1<<39), 5), int64(t.Nanosecond()/1e3), digits)
+	return appendFraction(appendBig(dst, uint64(packDatetime(t)>>fractionBits+1<<39), 5), packDatetime(t)%(1<<fractionBits), digits)
 }
 
 func appendTimestamp(dst []byte, t time.Time, digits int) []byte {

@@ -78,7 +78,7 @@ func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr
 			u.fail(u.disallowed, owner, "contains a subquery, a variable or a disallowed function")
 		}
 		if isCall {
-			checkMemberOf(e.db, call)
+			checkCall(e.db, call)
 		}
 		if isCall && new(expr.Builder).TraitsOf(call.Name.Lowered(), len(call.Exprs))&expr.ActsAsSession != 0 { // it is spatial, and root may come to run it
 			check(e.host.Authorize(e.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}))
@@ -337,6 +337,7 @@ func (e *edit) literalDefault(c *catalog.Column, ast sqlparser.Expr, invalid err
 		fail(invalid)
 	}
 	check(err)
+	check(e.db.RequireWholeDates(sql.Row{v}))
 	if instant, ok := v.(time.Time); ok && types.IsTimestampType(t) && zone.Of(e.ctx) != nil && instant.Year() > 0 {
 		v = zone.Of(e.ctx).Instant(instant)
 	}

@@ -128,6 +128,9 @@ func (p printer) function(e sqlparser.Expr) string {
 		if e.Name.Lowered() == parse.MemberOf {
 			return "(" + p.arguments(e.Exprs[:1]) + " member of (" + p.arguments(e.Exprs[1:]) + "))"
 		}
+		if e.Name.Lowered() == parse.JSONValue {
+			return p.jsonValue(e.Exprs)
+		}
 		return e.Name.Lowered() + "(" + p.arguments(e.Exprs) + ")"
 	case parse.TypedLiteral:
 		return p.expr(e.ConvertExpr)
@@ -152,6 +155,29 @@ func (p printer) function(e sqlparser.Expr) string {
 	}
 	refuse("%.80s is not supported in a default, a generated column or a check", sqlparser.String(e))
 	return ""
+}
+
+func (p printer) jsonValue(args sqlparser.SelectExprs) string {
+	arg := func(i int) sqlparser.Expr { return args[i].(*sqlparser.AliasedExpr).Expr }
+	text := p.format("json_value(%s, %s returning %s", arg(0), arg(1), strings.ToLower(sqlparser.String(arg(2).(*sqlparser.ConvertExpr).Type)))
+	for i, event := range []string{"empty", "error"} {
+		if arg(4+2*i) == sqlparser.BoolVal(true) {
+			text += " error on " + event
+		} else if fallback := p.signedLiteral(arg(3 + 2*i)); fallback != "NULL" {
+			text += " default " + fallback + " on " + event
+		}
+	}
+	return text + ")"
+}
+
+// signedLiteral prints a constant where MySQL's grammar takes no parentheses and no cast.
+func (p printer) signedLiteral(e sqlparser.Expr) string {
+	if typed, ok := e.(parse.TypedLiteral); ok {
+		return p.expr(typed.Expr)
+	} else if signed, ok := e.(*sqlparser.UnaryExpr); ok && signed.Operator == sqlparser.UMinusStr {
+		return "-" + p.signedLiteral(signed.Expr)
+	}
+	return p.expr(e)
 }
 
 func (p printer) arguments(args sqlparser.SelectExprs) string {

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -71,7 +72,7 @@ func (c *storedCode) checkSyntax() {
 		case sqlparser.Delete:
 			c.checkReturning(node.Returning)
 		case sqlparser.FuncExpr:
-			checkMemberOf(c.db, node)
+			checkCall(c.db, node)
 		}
 	})
 }
@@ -82,10 +83,12 @@ func (c *storedCode) checkReturning(list sqlparser.SelectExprs) {
 	}
 }
 
-// checkMemberOf comes before any call is stored.
-func checkMemberOf(d *storage.Database, call sqlparser.FuncExpr) {
+// checkCall comes before any call is stored.
+func checkCall(d *storage.Database, call sqlparser.FuncExpr) {
 	if call.Name.EqualString(parse.MemberOf) {
 		check(d.RequireNewSyntax("MEMBER OF in a view, a routine or a table's definition"))
+	} else if call.Name.EqualString(parse.JSONValue) {
+		check(d.RequireVersion(version.Release050, "JSON_VALUE with RETURNING, ON EMPTY or ON ERROR in a view, a routine or a table's definition"))
 	}
 }
 

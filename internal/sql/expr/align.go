@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -231,10 +232,14 @@ func comparedDate(beside sql.Type, constant bool) *Function {
 	return &Function{Name: "as_datetime", Eval: func(a *Arguments) any {
 		x := a.at(0)
 		if kindOf(x.t) == kindYear { // which is a date with no month and no day
-			return time.Date(x.count(nil), 1, 1, 0, 0, 0, 0, time.UTC).Add(-time.Microsecond)
+			return partial.Date(x.count(nil), 0, 0)
+		} else if t, ok := x.asPartialDate(a.Env); ok {
+			return t
 		} else if kindOf(x.t).isNumber() {
 			if r := x.moment(a.Env); r.ok && (!isZeroDate(r.Time) || x.decimal(nil).IsZero()) {
 				return r.Time
+			} else if d := r.incomplete; d != nil && d.clock == 0 && d.year > 0 {
+				return partial.Date(d.year, d.month, d.day)
 			}
 			return amongDates(x.decimal(nil), beside)
 		}

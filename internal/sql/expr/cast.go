@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -97,7 +98,9 @@ func (x value) convert(env *Env, to sql.Type) any {
 	case kindBytes:
 		return asBytes(x.raw(env))
 	case kindDate, kindMoment:
-		if t, ok := x.permittedDate(env); ok && roundMoment(t, to).Year() <= 9999 {
+		if t, ok := x.asPartialDate(env); ok {
+			return t
+		} else if t, ok := x.permittedDate(env); ok && roundMoment(t, to).Year() <= 9999 {
 			return roundMoment(t, to)
 		}
 		return nil
@@ -111,7 +114,9 @@ func (x value) convert(env *Env, to sql.Type) any {
 }
 
 func roundMoment(t time.Time, to sql.Type) time.Time {
-	if kindOf(to) == kindDate {
+	if partial.Rank(t) > 0 {
+		return t
+	} else if kindOf(to) == kindDate {
 		return t.Truncate(day).UTC()
 	}
 	return t.Round(timespan.Of(scaleOf(to)).Unit())

@@ -168,6 +168,12 @@ func parseDate(a *Arguments) any {
 	switch {
 	case !ok:
 		f := s.fields
+		text := fmt.Sprintf("%04d-%02d-%02d %02d:%02d:%02d", f['Y'], f['m'], f['d'], f['H']+f['h'], f['i'], f['s'])
+		if !s.failed && f['f']+f['j']+f['U'] == 0 && !timespan.Is(a.call.t) {
+			if t, ok := (value{text, types.LongText}).asPartialDate(a.Env); ok {
+				return t
+			}
+		}
 		a.Env.refuseIfKept(reading{zeroPart: !s.failed && f['Y']*f['m']*f['d'] == 0, badDay: !s.failed && f['d'] > 28}, a.Text(0))
 		a.Env.warn(errWrongForFunction.Number, "Incorrect datetime value: '%.100s' for function str_to_date", a.Text(0))
 		return nil

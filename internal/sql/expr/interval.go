@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -221,7 +222,7 @@ func extractUnits(a *Arguments, wanted []unit) any {
 	var ok bool
 	datePart := func(name string) int { return dateParts[name](t) }
 	d, incomplete := incompleteDate{}, false
-	if wanted[len(wanted)-1].isOfDays() && !strings.EqualFold(wanted[0].name, "week") {
+	if (wanted[len(wanted)-1].isOfDays() || partial.Is(x.v)) && !strings.EqualFold(wanted[0].name, "week") {
 		d, incomplete = a.incompleteDate(0)
 	}
 	if incomplete {

@@ -311,7 +311,7 @@ func levels(doc any) (deepest int64) {
 	return deepest + 1
 }
 
-// settleValue reads the type of JSON_VALUE from a third argument, since the parser has no RETURNING.
+// settleValue reads the type of JSON_VALUE from a third argument, which stored definitions may have. For RETURNING, see jsonvalue.go.
 func settleValue(d *draft) sql.Type {
 	text := stringType(sql.Collation_utf8mb4_bin, 512)
 	if len(d.args) < 3 {

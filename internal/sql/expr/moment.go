@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/timespan"
@@ -47,7 +48,7 @@ type reading struct {
 	incomplete *incompleteDate // as it was written, if it has a zeroPart
 }
 
-// incompleteDate has a month or a day that is 0. No column holds one, but some functions read its parts, in any sql_mode.
+// incompleteDate has a month or a day that is 0. Some functions read its parts, in any sql_mode. See also package partial.
 type incompleteDate struct {
 	year, month, day int
 	clock            time.Duration
@@ -59,7 +60,7 @@ func (d incompleteDate) part(name string) int {
 
 // incompleteDate reads an argument, if it is such a date.
 func (a *Arguments) incompleteDate(i int) (incompleteDate, bool) {
-	if kindOf(a.at(i).t).isTemporal() {
+	if kindOf(a.at(i).t).isTemporal() && !partial.Is(a.values[i]) {
 		return incompleteDate{}, false
 	}
 	r := a.at(i).moment(a.Env)
@@ -71,9 +72,40 @@ func (a *Arguments) incompleteDate(i int) (incompleteDate, bool) {
 	return *r.incomplete, true
 }
 
-func isZeroDate(t time.Time) bool { return t.Year() < 0 }
+// partialDate returns the value that stands for x, if its reading is an incomplete date that MySQL would keep and that Varve can.
+// A table's own expressions make none of text or of a number, since they must go on computing what they always have.
+func (x value) partialDate(env *Env, r reading) (time.Time, bool) {
+	d := r.incomplete
+	if t, isDate := x.v.(time.Time); isDate || d == nil || d.clock != 0 || r.trailing || r.offset {
+		return t, isDate && d != nil
+	} else if env == nil || env.Rules != QueryRules || env.refusesPartialDate() || kindOf(x.t).isNumber() && x.float(nil) < 101 {
+		return time.Time{}, false
+	}
+	return partial.Date(d.year, d.month, d.day), true
+}
 
-func clockOf(t time.Time) time.Duration { return t.Sub(t.Truncate(day)) }
+// asPartialDate is partialDate for a value that has not been read. It reads it only if the sql_mode allows such dates.
+func (x value) asPartialDate(env *Env) (time.Time, bool) {
+	if t, isDate := x.v.(time.Time); isDate {
+		return t, partial.Rank(t) > 0
+	} else if env == nil || env.Rules != QueryRules || env.refusesPartialDate() {
+		return time.Time{}, false
+	}
+	return x.partialDate(env, x.moment(env))
+}
+
+func (env *Env) refusesPartialDate() bool {
+	return sql.LoadSqlMode(env.Ctx).ModeEnabled(sql.NoZeroInDate)
+}
+
+func isZeroDate(t time.Time) bool { return t.Year() < 0 && partial.Rank(t) == 0 }
+
+func clockOf(t time.Time) time.Duration {
+	if partial.Rank(t) > 0 {
+		return 0
+	}
+	return t.Sub(t.Truncate(day))
+}
 
 func (env *Env) now() time.Time { return zone.Of(env.Ctx).Clock(env.Ctx.QueryTime()) }
 
@@ -95,6 +127,10 @@ func (x value) spelled() (text string) {
 func (x value) moment(env *Env) reading {
 	switch v := x.v.(type) {
 	case time.Time:
+		if partial.Rank(v) > 0 {
+			year, month, day := partial.Parts(v)
+			return reading{timed: kindOf(x.t) != kindDate, zeroPart: true, incomplete: &incompleteDate{year, month, day, 0}}
+		}
 		return reading{Time: v, ok: true, timed: kindOf(x.t) != kindDate}
 	case types.Timespan:
 		if env.ForIndex {
@@ -188,7 +224,7 @@ func (env *Env) refuseIfKept(r reading, text string) {
 	}
 	mode := sql.LoadSqlMode(env.Ctx)
 	if r.zeroPart && !mode.ModeEnabled(sql.NoZeroInDate) {
-		env.refusal = sqlerr.Unsupported.New("The date '%.40s' is not supported, as it has a zero month or day; give a whole date, "+
+		env.refusal = sqlerr.Unsupported.New("The date '%.40s' is not supported here, as it has a zero month or day; give a whole date, "+
 			"or add NO_ZERO_IN_DATE to sql_mode to have it treated as invalid", text)
 	} else if r.badDay && mode.ModeEnabled(sql.AllowInvalidDates) {
 		env.refusal = sqlerr.Unsupported.New("The date '%.40s' is not supported; correct it, or take ALLOW_INVALID_DATES out of sql_mode", text)
@@ -209,7 +245,9 @@ func (x value) warnOfDate(env *Env) {
 // anyDate is moment, with a warning if the value is no date.
 func (x value) anyDate(env *Env) (time.Time, bool) {
 	r := x.moment(env)
-	if !r.ok {
+	if !r.ok && partial.Is(x.v) { // which MySQL takes for NULL, wherever it needs a day of the calendar
+		return r.Time, false
+	} else if !r.ok {
 		env.refuseIfKept(r, x.text())
 		x.warnOfDate(env)
 	} else if r.trailing {
@@ -369,10 +407,10 @@ func parseSpan(text string) (span time.Duration, ok, trailing bool) {
 }
 
 // CheckLiteral refuses a literal such as DATE '2021-02-29'. Its kind is DATE, TIME or DATETIME.
-func CheckLiteral(kind, text string) error {
+func CheckLiteral(ctx *sql.Context, kind, text string) error {
 	trimmed := value{text, types.LongText}.spelled()
 	r := parseMoment(trimmed, nil)
-	ok := r.ok && !r.trailing && r.timed == (kind == "DATETIME")
+	ok := (r.ok || r.zeroPart && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoZeroInDate)) && !r.trailing && r.timed == (kind == "DATETIME")
 	if kind == "TIME" {
 		span, isSpan, trailing := parseSpan(trimmed)
 		ok = isSpan && !trailing && span.Abs() <= timespan.Max

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/zone"
@@ -112,17 +113,18 @@ func (floatOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
 // timeOrder takes either dates, with or without a time, or TIMEs.
 type timeOrder struct{}
 
-func microseconds(v any) (int64, bool) {
+// ticks returns a number that has a time's order, with room for the partial dates after each microsecond.
+func ticks(v any) (int64, bool) {
 	if t, ok := v.(time.Time); ok {
-		return t.UnixMicro(), true
+		return t.UnixMicro()*(partial.MaxRank+1) + int64(partial.Rank(t)), true
 	}
 	span, ok := v.(types.Timespan)
 	return int64(span), ok
 }
 
 func (o timeOrder) Compare(_ *Env, a, b any) (int, error) {
-	x, isX := microseconds(a)
-	y, isY := microseconds(b)
+	x, isX := ticks(a)
+	y, isY := ticks(b)
 	if !isX || !isY {
 		return 0, errMisordered(o, a, b)
 	}
@@ -130,6 +132,9 @@ func (o timeOrder) Compare(_ *Env, a, b any) (int, error) {
 }
 
 func (timeOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	if n, ok := ticks(v); ok {
+		return plainKeys.Append(env.Ctx, dst, n, 0)
+	}
 	return plainKeys.Append(env.Ctx, dst, v, 0)
 }
 

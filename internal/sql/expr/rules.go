@@ -35,8 +35,9 @@ func DiffersFromQuery(ctx *sql.Context, e Expr, rules Rules) bool {
 	if rules == OldTableRules && (convertsAny(e, types.Null, readsDocumentAsTime) || slices.ContainsFunc(e.Children(), hasWholeCast)) {
 		return true
 	}
-	mayMakeZeroDate := func(operand Expr, toDate bool) bool { return toDate && !kindOf(operand.Type()).isTemporal() }
-	return sql.LoadSqlMode(ctx).ModeEnabled(sqlmode.NoZeroDate) && convertsAny(e, types.Null, mayMakeZeroDate)
+	mayMakeOddDate := func(operand Expr, toDate bool) bool { return toDate && !kindOf(operand.Type()).isTemporal() }
+	mode := sql.LoadSqlMode(ctx) // which decides whether text can become the zero date, or a partial one
+	return (mode.ModeEnabled(sqlmode.NoZeroDate) || !mode.ModeEnabled(sql.NoZeroInDate)) && convertsAny(e, types.Null, mayMakeOddDate)
 }
 
 // ExceedsQuery reports whether a table's expression casts what may be a DOUBLE to UNSIGNED by the old rules.

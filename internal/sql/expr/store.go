@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
@@ -293,7 +294,12 @@ func (x value) storeFloat(to sql.Type) (any, *Misfit) {
 
 func (x value) storeYear(env *Env) (any, *Misfit) {
 	if kindOf(x.t).isTemporal() {
-		x = value{max(x.moment(env).Year(), 0), types.Int64}
+		t, isDate := x.v.(time.Time)
+		if !isDate {
+			t = x.moment(env).Time
+		}
+		year, _, _ := partial.Parts(t)
+		x = value{year, types.Int64}
 	}
 	n, _, misfit := x.storedWhole()
 	text, isText := x.number().(string)
@@ -425,7 +431,9 @@ var garbledMoment = regexp.MustCompile(`^\d+[[:punct:]]+\d+[[:punct:]]+\d+\D+\d+
 
 func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 	r := x.moment(env)
-	if !r.ok {
+	if t, ok := x.partialDate(env, r); ok {
+		return x.storePartialDate(env, t, to)
+	} else if !r.ok {
 		env.refuseIfKept(r, x.text())
 	}
 	if kindOf(to) == kindDate { // unlike a CAST, which keeps 23:59:59.5 in its day
@@ -449,6 +457,15 @@ func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 		return t, incorrect(sqlerr.WrongValue, "date", x)
 	}
 	return t, incorrect(sqlerr.WrongValue, "datetime", x)
+}
+
+func (x value) storePartialDate(env *Env, t time.Time, to sql.Type) (any, *Misfit) {
+	if to.Type() == sqltypes.Timestamp || env.Rules == QueryRules && env.refusesPartialDate() {
+		return types.ZeroTime, incorrect(sqlerr.WrongValue, map[kind]string{kindDate: "date", kindMoment: "datetime"}[kindOf(to)], x)
+	} else if scaleOf(to) > partial.MaxDigits {
+		env.refusal = sqlerr.Unsupported.New("The date '%.40s' has a zero month or day, which is not supported in a DATETIME with over %d digits of a second", x.text(), partial.MaxDigits)
+	}
+	return t, nil
 }
 
 func (x value) storeSpan(env *Env, to sql.Type) (any, *Misfit) {

@@ -17,6 +17,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -251,12 +252,9 @@ func appendClock(dst []byte, clock time.Duration, digits int) []byte {
 }
 
 func momentText(t time.Time, timed bool, digits int) string {
-	year, month, date := t.Date()
-	if year < 0 {
-		year, month, date = 0, 0, 0
-	}
+	year, month, date := partial.Parts(t)
 	dst := appendPadded(make([]byte, 0, 32), year, 4)
-	dst = appendPadded(append(dst, '-'), int(month), 2)
+	dst = appendPadded(append(dst, '-'), month, 2)
 	dst = appendPadded(append(dst, '-'), date, 2)
 	if timed {
 		dst = appendClock(append(dst, ' '), clockOf(t), digits)

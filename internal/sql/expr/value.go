@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -210,7 +211,7 @@ func (x value) inWholeSeconds() value {
 	}
 	switch v := x.v.(type) {
 	case time.Time:
-		if rounded := v.Round(time.Second); !isZeroDate(v) && inRange(rounded) {
+		if rounded := v.Round(time.Second); !isZeroDate(v) && partial.Rank(v) == 0 && inRange(rounded) {
 			x.v = rounded
 		}
 	case types.Timespan:

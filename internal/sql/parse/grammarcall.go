@@ -38,6 +38,8 @@ func (g *grammar) call() sqlparser.Expr {
 		return g.specialCall(g.getFormat)
 	case "group_concat":
 		return g.specialCall(g.groupConcat)
+	case "json_value":
+		return g.specialCall(g.jsonValue)
 	case "position":
 		return g.specialCall(g.position)
 	case "substr", "substring", "mid":
@@ -178,7 +180,7 @@ func (g *grammar) castType() *sqlparser.ConvertType {
 	switch word {
 	case "char", "character":
 		t.Length = g.optionalLength()
-		if t.Charset = g.optionalCharset(); t.Charset == "" && g.atIdentifier() && !g.sees("array") {
+		if t.Charset = g.optionalCharset(); t.Charset == "" && g.atIdentifier() && !g.sees("array") && !g.sees("error on") {
 			t.Charset = g.identifier() // such as ASCII
 		} else {
 			t.Operator = sqlparser.CharacterSetStr
@@ -251,6 +253,37 @@ func (g *grammar) groupConcat(string) sqlparser.Expr {
 		concat.Separator = sqlparser.Separator{SeparatorString: g.quoted()}
 	}
 	return concat
+}
+
+func (g *grammar) jsonValue(name string) sqlparser.Expr {
+	if g.sees(")") {
+		return callOf(name)
+	}
+	args := separated(g, g.expr)
+	if g.sees(")") {
+		return callOf(name, args...)
+	}
+	g.require(len(args) == 2)
+	g.statement.NewSyntax = "JSON_VALUE with RETURNING, ON EMPTY or ON ERROR"
+	to := &sqlparser.ConvertType{Type: "char", Length: g.constant(sqlparser.IntVal, "512")}
+	if g.take("returning") {
+		to = g.castType()
+	}
+	responses := []sqlparser.Expr{&sqlparser.NullVal{}, sqlparser.BoolVal(false), &sqlparser.NullVal{}, sqlparser.BoolVal(false)}
+	for next := 0; next < len(responses) && !g.sees(")"); next += 2 {
+		word := g.expect("null", "error", "default")
+		var fallback sqlparser.Expr = &sqlparser.NullVal{}
+		if word == "default" {
+			fallback = g.value()
+		}
+		g.expect("on")
+		if next > 0 || !g.take("empty") {
+			g.expect("error")
+			next = 2
+		}
+		responses[next], responses[next+1] = fallback, sqlparser.BoolVal(word == "error")
+	}
+	return callOf(JSONValue, append(append(args, &sqlparser.ConvertExpr{Name: "cast", Expr: &sqlparser.NullVal{}, Type: to}), responses...)...)
 }
 
 func (g *grammar) position(string) sqlparser.Expr {

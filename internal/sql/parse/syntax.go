@@ -30,6 +30,9 @@ type DefaultOf struct{ *sqlparser.ColName }
 const (
 	// MemberOf is the Name of the FuncExpr for value MEMBER OF (array), which has those two arguments.
 	MemberOf = "member of"
+	// JSONValue is the Name of the FuncExpr for a JSON_VALUE with RETURNING, ON EMPTY or ON ERROR. Its arguments are the document, the
+	// path, a NULL that is cast to the type, and for ON EMPTY and then for ON ERROR a default and a BoolVal that says to fail instead.
+	JSONValue = "json_value returning"
 	// CastArray is the Name of the ConvertExpr for CAST(value AS type ARRAY).
 	CastArray = "cast array"
 )

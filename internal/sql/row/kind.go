@@ -17,6 +17,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -91,7 +92,7 @@ func toNumber(v any) (kind, int64) {
 	case float64:
 		return kindFloat64, int64(bits.ReverseBytes64(math.Float64bits(v)))
 	case time.Time:
-		return kindTime, v.UnixMicro()
+		return kindTime, timeNumber(v)
 	case types.Timespan:
 		return kindTimespan, int64(v)
 	case *apd.Decimal:
@@ -129,11 +130,30 @@ func (k kind) fromNumber(n int64) any {
 	case kindFloat64:
 		return math.Float64frombits(bits.ReverseBytes64(uint64(n)))
 	case kindTime:
-		return time.UnixMicro(n).UTC()
+		return timeOf(n)
 	case kindTimespan:
 		return types.Timespan(n)
 	}
 	return n
+}
+
+// partialDates is above the microseconds of any time. A date with a zero month or day is stored as this plus its digits, as in 19610000.
+const partialDates = 1 << 60
+
+func timeNumber(t time.Time) int64 {
+	if partial.Rank(t) == 0 {
+		return t.UnixMicro()
+	}
+	year, month, day := partial.Parts(t)
+	return partialDates + int64(year*10000+month*100+day)
+}
+
+func timeOf(n int64) time.Time {
+	if n < partialDates {
+		return time.UnixMicro(n).UTC()
+	}
+	digits := int(n - partialDates)
+	return partial.Date(digits/10000, digits/100%100, digits%100)
 }
 
 // decimalBytes returns the stored form of a decimal:

@@ -8,8 +8,10 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/partial"
 )
 
 // Locate finds where v falls among the column's values. It may be of any type,
@@ -33,8 +35,27 @@ func (c Codec) Locate(ctx context.Context, v any, prefix int) (below, above []by
 	if v = c.coerce(ctx, v); v == nil {
 		return []byte(AboveNull), []byte(AboveNull), nil
 	}
+	if t, ok := v.(time.Time); ok {
+		if gap := c.gapAt(t); gap != nil {
+			return gap, gap, nil
+		}
+	}
 	part, err := c.Append(ctx, nil, v, prefix)
 	return part, kv.PrefixEnd(part), err
+}
+
+// gapAt returns where a time falls if its own part is another value's in this column, and otherwise nil.
+// A month's last microseconds have the same parts as the partial dates that follow them, and a column has only one or the other.
+func (c Codec) gapAt(t time.Time) []byte {
+	column, ok := c.typ.(sql.DatetimeType)
+	hasPartial := ok && (c.typ.Type() == sqltypes.Date || column.Precision() <= partial.MaxDigits)
+	switch {
+	case partial.Rank(t) > 0 && !hasPartial:
+		return appendInt(nil, t.UnixMicro()+1)
+	case partial.Rank(t) == 0 && hasPartial && t.Add(partial.MaxRank*time.Microsecond).Month() != t.Month():
+		return appendInt(nil, t.Truncate(time.Second).Add(time.Second).UnixMicro()-partial.MaxRank)
+	}
+	return nil
 }
 
 // Pinpoints reports whether equal values have one part, which Locate returns. If not, Locate only surrounds their parts.

@@ -14,6 +14,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/partial"
 )
 
 // family is a group of types whose values share one encoding. An encoding
@@ -94,6 +96,9 @@ func (c Codec) Append(ctx context.Context, dst []byte, v any, prefix int) ([]byt
 	case *apd.Decimal:
 		return appendDecimal(dst, v), nil
 	case time.Time:
+		if rank := partial.Rank(v); rank > 0 { // it takes one of the month's last microseconds, which its column cannot have
+			return appendInt(dst, v.UnixMicro()-int64(partial.MaxRank-rank)), nil
+		}
 		return appendInt(dst, v.UnixMicro()), nil
 	case types.Timespan:
 		return appendInt(dst, int64(v)), nil

@@ -252,6 +252,9 @@ func (c *change) addColumn(ctx *sql.Context, to *layout, ordinal int) error {
 		if err == nil {
 			r, err = to.conform(ctx, r)
 		}
+		if err == nil {
+			err = c.db.RequireWholeDates(r)
+		}
 		if err != nil {
 			return err
 		}

@@ -232,7 +232,7 @@ func (b *build) runInline(ctx *sql.Context, tx *txn.Txn, ids []catalog.ID) error
 		return err
 	}
 	var entries []job.Entry
-	d, rows := derivation{ctx, ctx, tx, tx, func(e job.Entry) { entries = append(entries, e) }}, 0
+	d, rows := derivation{b.db, ctx, ctx, tx, tx, func(e job.Entry) { entries = append(entries, e) }}, 0
 	err := each(tx.Scan(ctx, b.from.primary.span(), kv.Ascending, txn.Access{Mode: txn.Share}), func(key []byte, value kv.Value) error {
 		entries, rows = entries[:0], rows+1
 		if err := b.derive(d, kv.Write{Key: key, Value: value}, rows); err != nil {

@@ -25,6 +25,7 @@ import (
 
 // derivation is where one goroutine's rows get their large values from, and send their entries to.
 type derivation struct {
+	db       *Database
 	ctx      *sql.Context
 	asWriter *sql.Context // for a build that rewrites no row: unlike ctx, it has the statement's time zone and sql_mode
 	blobs    row.Blobs
@@ -102,6 +103,9 @@ func (d derivation) emitRow(l *layout, r sql.Row, locator []byte, held []base.Bl
 	if err == nil {
 		r, err = l.prepare(d.ctx, r)
 	}
+	if err == nil {
+		err = d.db.RequireWholeDates(r)
+	}
 	if err != nil {
 		return err
 	}
@@ -149,7 +153,7 @@ func (b *build) mapper(statement *sql.Context) job.Mapper {
 		var i int
 		w := &worker{memory: memory}
 		defer w.finishRow()
-		d := derivation{blobs: BlobSource(b.db.m.DB().ReadBlob), uploader: batch.Uploads, emit: func(e job.Entry) { emit(i, e) }}
+		d := derivation{db: b.db, blobs: BlobSource(b.db.m.DB().ReadBlob), uploader: batch.Uploads, emit: func(e job.Entry) { emit(i, e) }}
 		switch {
 		case b.reshaper == nil: // an index must not depend on the settings of who builds it
 			d.ctx, d.asWriter = w.adopt(defaultContext(ctx)), w.adopt(settings.newContext(ctx))

@@ -57,7 +57,7 @@ func newChunkWriter(w *tableWriter, number int64) (plan.Writer, error) {
 
 func (r *receiver) newChunk(w *tableWriter, number int64) *chunkWriter {
 	c := &chunkWriter{tableWriter: w, receiver: r, chunk: r.feed.NewChunk(number), origin: origin(number) << originRowBits}
-	c.derivation = derivation{w.ctx, w.ctx, w.tx, c.chunk.Uploads, func(e job.Entry) {
+	c.derivation = derivation{w.db, w.ctx, w.ctx, w.tx, c.chunk.Uploads, func(e job.Entry) {
 		e.Origin = uint64(c.origin)
 		c.chunk.Add(e)
 	}}

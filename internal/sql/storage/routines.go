@@ -2,11 +2,13 @@ package storage
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"slices"
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/row"
 )
 
@@ -36,10 +38,23 @@ func (d *Database) SetRoutine(ctx *sql.Context, of parse.Object, name string, r 
 
 // RequireNewSyntax comes before text is stored that release 0.2.0 could not parse.
 func (d *Database) RequireNewSyntax(what string) error {
+	return d.RequireVersion(version.Release030, what)
+}
+
+// RequireWholeDates refuses a partial date until every node can read one.
+func (d *Database) RequireWholeDates(r sql.Row) error {
+	if !slices.ContainsFunc(r, partial.Is) {
+		return nil
+	}
+	return d.RequireVersion(version.Release050, "A date with a zero month or day")
+}
+
+// RequireVersion comes before anything is stored that earlier releases could not read.
+func (d *Database) RequireVersion(needed version.Cluster, what string) error {
 	if d.m == nil { // it holds a temporary table, which is never stored
 		return nil
 	}
-	return d.m.DB().ClusterVersion().Require(version.Release030, what)
+	return d.m.DB().ClusterVersion().Require(needed, what)
 }
 
 // Routines returns the procedures or the functions, in the order of their names in lower case.

@@ -56,6 +56,9 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 	if err == nil {
 		r, err = w.prepare(ctx, r)
 	}
+	if err == nil {
+		err = w.db.RequireWholeDates(r)
+	}
 	if err != nil {
 		return err
 	}
