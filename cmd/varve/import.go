@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -54,6 +55,7 @@ no other writes until "varve cutover".`,
 	// Turn it on once you have checked each one that the import names.
 	// Journal: journal/bugs/mariadbs-json-functions-changed-their-meaning.md.
 	flags.BoolVar(&cfg.AcceptMySQLsJSON, "accept-mysql-json", false, "let the JSON functions in MariaDB's definitions take MySQL's meaning")
+	flags.StringToStringVar(&cfg.Collations, "collation", nil, "use one collation where a dump names another, as in `OLD=NEW`; may be repeated")
 	flags.StringVar(&csv.Table, "table", "", "the files are CSV, for the `table` of this name")
 	flags.BoolVar(&csv.Header, "header", true, "each CSV file's first line names its columns")
 	flags.StringVar(&csv.Null, "null", `\N`, "the `text` of a CSV field that is NULL, when it is not in quotes")
@@ -73,13 +75,13 @@ no other writes until "varve cutover".`,
 			return nil, "", usageError("--escapes must be mysql or none")
 		case cfg.Connections < 1 || cfg.Connections > 32:
 			return nil, "", usageError("--connections must be from 1 to 32")
-		case move.From != "" && (len(args) > 1 || csv.Table != "" || cfg.Replace || cfg.AllowWarnings):
-			return nil, "", usageError("--from takes no files, --table, --replace or --allow-warnings")
+		case move.From != "" && (len(args) > 1 || csv.Table != "" || cfg.Replace || cfg.AllowWarnings || cfg.Collations != nil):
+			return nil, "", usageError("--from takes no files, --table, --replace, --collation or --allow-warnings")
 		case move.From != "":
 			move.Database, move.Connections, move.AcceptMySQLsJSON = args[0], cfg.Connections, cfg.AcceptMySQLsJSON
 			return move.run(cmd, admin)
-		case len(args) == 1 || move.Follow || move.dryRun:
-			return nil, "", usageError("give either files or --from, which --follow and --dry-run need")
+		case len(args) == 1 || move.Follow:
+			return nil, "", usageError("give either files or --from, which --follow needs")
 		case csv.Table != "" && cfg.Replace:
 			return nil, "", usageError("--replace is for a dump; empty a table with TRUNCATE")
 		case csv.Table != "":
@@ -91,7 +93,7 @@ no other writes until "varve cutover".`,
 		cfg.Connect = func() (*sql.DB, error) { return admin.connect(stockSettings) }
 		cfg.Retrying = func(err error) { cmd.PrintErrln("resuming after:", err) }
 		cfg.Changed = func(change importer.Change) { cmd.PrintErrln(change) }
-		return runImport(cmd, admin, cfg)
+		return runImport(cmd, admin, cfg, move.dryRun)
 	})
 }
 
@@ -127,7 +129,7 @@ func (o adminOptions) loggedIn(ctx context.Context) (*sql.DB, error) {
 	return pool, err
 }
 
-func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any, string, error) {
+func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config, dry bool) (any, string, error) {
 	im, err := importer.New(cmd.Context(), cfg)
 	if err != nil {
 		return nil, "", usageError("%w", err)
@@ -139,6 +141,11 @@ func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any
 	defer pool.Close()
 	began := time.Now()
 	stop := showProgress(cmd, func(ctx context.Context) string { return describeImport(ctx, im, pool, time.Since(began)) })
+	if dry {
+		faults, err := im.DryRun(cmd.Context())
+		stop()
+		return describeDryRun(im, faults, err)
+	}
 	err = im.Run(cmd.Context())
 	stop()
 	if err != nil {
@@ -155,7 +162,32 @@ func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any
 		result["empty_rows"] = empty
 		summary += fmt.Sprintf(", and passed over %d empty ones", empty)
 	}
-	return result, summary + describeChanges(im, result), nil
+	return result, summary + describeChanges(im, result) + describeCollations(im, result), nil
+}
+
+func describeDryRun(im *importer.Import, faults []*importer.BadInput, err error) (any, string, error) {
+	var all []error
+	for _, fault := range faults {
+		all = append(all, fault)
+	}
+	if err != nil {
+		return nil, "", errors.Join(append(all, err)...)
+	} else if len(faults) > 0 {
+		return nil, "", failure{errors.Join(all...), exitFailed, fmt.Sprintf("The dry run found %d faults, and imported nothing.", len(faults))}
+	}
+	rows := im.Progress().Rows
+	result := map[string]any{"database": im.Database, "rows": rows, "dry_run": true}
+	return result, fmt.Sprintf("the dry run found no fault in %d rows, and imported nothing", rows) + describeCollations(im, result), nil
+}
+
+// describeCollations also adds them to the result.
+func describeCollations(im *importer.Import, result map[string]any) (text string) {
+	replaced := im.ReplacedCollations()
+	for _, from := range slices.Sorted(maps.Keys(replaced)) {
+		result["replaced_collations"] = replaced
+		text += fmt.Sprintf("\nthe collation %s became %s, in which some characters may compare otherwise", from, replaced[from])
+	}
+	return text
 }
 
 // describeChanges also adds them to the result.
@@ -182,8 +214,10 @@ func adviseOnImport(im *importer.Import, err error) error {
 	switch {
 	case im.InPlace():
 		return advise(err, fmt.Sprintf("The import is complete, so do not run it again. Only DROP TABLE IF EXISTS %s.%s is left to do.", im.Database, im.Into()))
+	case bad && im.CSV == nil && strings.HasSuffix(err.Error(), "(error 1273)"):
+		return failure{err, exitFailed, "Nothing was imported. Choose another collation with --collation OLD=NEW."}
 	case bad:
-		return failure{err, exitFailed, "Nothing was imported."}
+		return failure{err, exitFailed, "Nothing was imported. --dry-run lists every fault at once."}
 	case errors.Is(err, importer.ErrRepeated):
 		return failure{err, exitFailed, "That import is complete. If you do mean to load the files again, touch one of them, or drop the database first."}
 	case errors.Is(err, importer.ErrExists):

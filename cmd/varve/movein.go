@@ -29,7 +29,7 @@ func (o *moveOptions) addFlags(cmd *cobra.Command) {
 	// Turn it on to move a database that is in use.
 	// Journal: journal/moving-in.md.
 	flags.BoolVar(&o.Follow, "follow", false, "with --from, go on to apply the source's binary log, until varve cutover")
-	flags.BoolVar(&o.dryRun, "dry-run", false, "with --from, only list what would be refused, and what the source lacks")
+	flags.BoolVar(&o.dryRun, "dry-run", false, "import nothing, but list all that would be refused, and with --from what the source lacks")
 }
 
 // runMove does some work of a movein.Move, and shows its progress.

@@ -54,12 +54,34 @@ func (c *chunk) insert(rows int) string { return c.head + string(c.rows[:c.ends[
 // place returns where a row, counted from 1, begins.
 func (c *chunk) place(row int) Place { return Place{c.file, c.lines[row-1]} }
 
+// halves divides a chunk that has several rows.
+func (c *chunk) halves() (first, second *chunk) {
+	n := len(c.ends) / 2
+	start := c.ends[n-1] + len(",")
+	first, second = new(*c), new(*c)
+	first.ends, first.lines = c.ends[:n], c.lines[:n]
+	second.rows, second.ends, second.lines = c.rows[start:], nil, c.lines[n:]
+	for _, end := range c.ends[n:] {
+		second.ends = append(second.ends, end-start)
+	}
+	return first, second
+}
+
 // consumer is given the input in order.
 type consumer interface {
 	beginFile(file)
 	statement(statement) error
 	chunk(*chunk) error
+	// refuse and refuseRow are given an error after which the input can be read on. They return nil to have that done.
+	refuse(error) error
+	refuseRow(table string, err error) error
 }
+
+// strict is the part of a consumer that stops at the first fault.
+type strict struct{}
+
+func (strict) refuse(err error) error              { return err }
+func (strict) refuseRow(_ string, err error) error { return err }
 
 // chunker gathers rows into chunks of about one size, however the input groups them.
 type chunker struct {
@@ -68,23 +90,23 @@ type chunker struct {
 	open     *chunk
 }
 
-// addRow has scan append one row, in parentheses, to the open chunk.
+// addRow has scan append one row, in parentheses, to the open chunk. If scan fails, the chunk is as it was.
 func (k *chunker) addRow(table, head string, at Place, scan func([]byte) ([]byte, error)) (err error) {
 	if k.open != nil && (k.open.head != head || len(k.open.rows) >= k.maxBytes) {
 		if err := k.flush(); err != nil {
 			return err
 		}
 	}
-	if k.open == nil {
-		k.open = &chunk{file: at.File, table: table, head: head}
+	c, rows := k.open, []byte(nil)
+	if c == nil {
+		c = &chunk{file: at.File, table: table, head: head}
 	} else {
-		k.open.rows = append(k.open.rows, ',')
+		rows = append(c.rows, ',')
 	}
-	c := k.open
-	if c.rows, err = scan(c.rows); err != nil {
+	if rows, err = scan(rows); err != nil {
 		return err
 	}
-	c.ends, c.lines = append(c.ends, len(c.rows)), append(c.lines, at.Line)
+	k.open, c.rows, c.ends, c.lines = c, rows, append(c.ends, len(rows)), append(c.lines, at.Line)
 	return nil
 }
 

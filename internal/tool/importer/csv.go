@@ -63,7 +63,9 @@ func readCSV(r recordReader, v values, table []*column, k chunker) (empty int64,
 		if c.isEmpty() {
 			empty++
 		} else if err := k.addRow(c.Table, head, at, func(rows []byte) ([]byte, error) { return c.appendRow(rows, at) }); err != nil {
-			return 0, cmp.Or(c.unsettled(), err)
+			if err := cmp.Or(c.unsettled(), k.to.refuseRow(c.Table, err)); err != nil {
+				return 0, err
+			}
 		}
 	}
 	if err := cmp.Or(c.err, c.unsettled()); err != nil { // a resumed import would take the open chunk for a full one

@@ -127,7 +127,7 @@ func (d *dumpReader) readStatement() error {
 	}
 	s, err := d.script.statement(at, string(text))
 	if err != nil || s.kind == ignored {
-		return err
+		return d.to.refuse(err)
 	}
 	if err := d.to.statement(s); err != nil || s.kind != createsTable {
 		return err
@@ -224,11 +224,11 @@ func (d *dumpReader) readInsert() error {
 		return err
 	}
 	if d.startsWith(d.delimiter) {
-		return errInsert(at)
+		return d.passOver(errInsert(at))
 	}
 	table, head, err := d.script.insert(at, string(text))
 	if err != nil {
-		return err
+		return d.passOver(err)
 	}
 	d.in.Discard(len("value"))
 	_ = d.skip("s") || d.skip("S")
@@ -248,6 +248,17 @@ func (d *dumpReader) readInsert() error {
 		return badInput(d.Place, "a row is followed by %q, and not by a comma or the end of its statement", d.peek(20))
 	}
 	return nil
+}
+
+// passOver reads the rest of a statement that is refused, if the consumer wants to go on.
+func (d *dumpReader) passOver(fault error) error {
+	if err := d.flush(); err != nil {
+		return err
+	} else if err := d.to.refuse(fault); err != nil {
+		return err
+	}
+	_, err := d.appendUntil(nil, func([]byte) bool { return d.skip(d.delimiter) })
+	return err
 }
 
 // isNamed reports whether the start of an INSERT ends with its list of columns, or with a name in backquotes. VALUE can also be the name of either.

@@ -46,6 +46,7 @@ var errFound = errors.New("found")
 
 // rowFinder is a consumer that looks for two rows of a table, the second of which is not before the first.
 type rowFinder struct {
+	strict
 	table  string
 	chunks int // of the table, so far
 	wanted [2]struct{ chunk, row int }

@@ -45,7 +45,9 @@ type Config struct {
 	// AcceptMySQLsJSON lets MariaDB's JSON functions change their meaning.
 	// Off by default: see --accept-mysql-json in cmd/varve/import.go.
 	AcceptMySQLsJSON bool
-	Connections      int
+	// Collations has the one to use in place of each that a dump names, beyond the nearestCollations.
+	Collations  map[string]string
+	Connections int
 
 	ChunkBytes int
 	// SmallTableBytes is the most of a dump's table that is loaded by an ordinary transaction, which starts sooner.
@@ -86,6 +88,8 @@ type Import struct {
 	empty     atomic.Int64
 	table     atomic.Pointer[string]
 	changes   changes
+
+	collations collations
 }
 
 // New checks that the input's files exist.
@@ -99,8 +103,8 @@ func New(ctx context.Context, cfg Config) (*Import, error) {
 		return nil, err
 	}
 	how := []any{numbering, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings}
-	if cfg.Escapes != "" {
-		how = append(how, cfg.Escapes)
+	if cfg.Escapes != "" || len(cfg.Collations) > 0 {
+		how = append(how, cfg.Escapes, cfg.Collations)
 	}
 	im := &Import{Config: cfg, files: files, began: began, into: cfg.Database, name: fingerprint(files, how...)}
 	if cfg.CSV == nil {
@@ -109,6 +113,7 @@ func New(ctx context.Context, cfg Config) (*Import, error) {
 		return nil, err
 	}
 	im.table.Store(new(""))
+	im.collations = newCollations(cfg.Collations)
 	im.changes.answered = map[int64]bool{}
 	return im, nil
 }
@@ -269,7 +274,7 @@ func (im *Import) importStatement(verb, table string) string {
 // readAll gives the whole input to a consumer. It returns what it has learnt of a dump.
 func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int64) (*script, error) {
 	whole := newScript(im.Database)
-	whole.acceptsMySQLsJSON, whole.escapes = im.AcceptMySQLsJSON, im.Escapes
+	whole.acceptsMySQLsJSON, whole.escapes, whole.collations = im.AcceptMySQLsJSON, im.Escapes, im.collations
 	im.empty.Store(0)
 	for _, f := range im.files {
 		if f.awaitsStatement() {
@@ -296,7 +301,7 @@ func (im *Import) readAll(ctx context.Context, to consumer, progress *atomic.Int
 			im.empty.Add(empty)
 			return err
 		})
-		if err != nil {
+		if err := to.refuse(err); err != nil {
 			return nil, err
 		}
 	}

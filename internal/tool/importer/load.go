@@ -17,6 +17,7 @@ import (
 // pass is one reading of the input. Its methods are for the goroutine that reads.
 type pass struct {
 	*Import
+	strict
 	ctx   context.Context
 	pool  *sql.DB
 	steps *steps // nil for CSV
@@ -107,13 +108,15 @@ func (p *pass) startOnSession(work func(*session) error) error {
 	return nil
 }
 
-func (p *pass) beginFile(f file) {
+func (p *pass) beginFile(f file) { p.settings.beginFile(f) }
+
+func (s *settings) beginFile(f file) {
 	if f.layout != byMydumper {
 		return
 	}
-	p.settings = settings{list: p.settings.list + 1}
+	*s = settings{list: s.list + 1}
 	if mydumperOrder[f.mydumperRank()] == "" { // its rows count on the loader to keep an id of 0
-		p.settings.sets = []statement{{Place: Place{f.path, 1}, text: "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'"}}
+		s.sets = []statement{{Place: Place{f.path, 1}, text: "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'"}}
 	}
 }
 
@@ -138,17 +141,23 @@ func (p *pass) statement(s statement) error {
 	if err := p.schema.adopt(p.ctx, p.settings); err != nil {
 		return err
 	}
-	if s.empties != "" {
-		// With foreign_key_checks off it would skip cascades. The name does not tell, as it may be a view's or a renamed table's.
-		hasRows, err := p.schema.finds(p.ctx, "SELECT 1 FROM "+QuoteName(s.empties)+" LIMIT 1")
-		if hasRows {
-			err = errStatement(&s)
-		}
-		if err != nil {
-			return blame(s.Place, p.steps.unlessRecorded(p.ctx, p.schema, step, err))
-		}
+	if err := p.schema.checkEmpties(p.ctx, s); err != nil {
+		return blame(s.Place, p.steps.unlessRecorded(p.ctx, p.schema, step, err))
 	}
 	return blame(s.Place, p.steps.run(p.ctx, p.schema, step, s))
+}
+
+// checkEmpties refuses a DELETE from a table that has rows, since with foreign_key_checks off it would skip
+// cascades. The name does not tell, as it may be a view's or a renamed table's.
+func (s *session) checkEmpties(ctx context.Context, st statement) error {
+	if st.empties == "" {
+		return nil
+	}
+	hasRows, err := s.finds(ctx, "SELECT 1 FROM "+QuoteName(st.empties)+" LIMIT 1")
+	if hasRows {
+		return errStatement(&st)
+	}
+	return err
 }
 
 func (p *pass) chunk(c *chunk) error {
@@ -406,7 +415,7 @@ func (t *tableLoad) importHeld(s *session) error {
 }
 
 func (t *tableLoad) insertInTransaction(s *session) error {
-	if err := t.checkTable(s); err != nil {
+	if err := t.checkTable(t.ctx, s, t.table, t.at); err != nil {
 		return err
 	}
 	if err := t.begin(s); err != nil {
@@ -433,15 +442,15 @@ func (t *tableLoad) insertInTransaction(s *session) error {
 
 // checkTable refuses a small table's rows if they would change another table, which may be being loaded at the same time.
 // The server refuses those of a large one.
-func (t *tableLoad) checkTable(s *session) error {
+func (im *Import) checkTable(ctx context.Context, s *session, table string, at Place) error {
 	for _, check := range [][2]string{
 		{"TRIGGERS WHERE TRIGGER_SCHEMA = ? AND LOWER(EVENT_OBJECT_TABLE) = LOWER(?)", "table %s has triggers, which an import would not fire; create them afterwards"},
 		{"VIEWS WHERE TABLE_SCHEMA = ? AND LOWER(TABLE_NAME) = LOWER(?)", "%s is a view, and an import takes rows only for tables"},
 	} {
-		if found, err := s.finds(t.ctx, "SELECT 1 FROM information_schema."+check[0]+" LIMIT 1", t.into, t.table); err != nil {
+		if found, err := s.finds(ctx, "SELECT 1 FROM information_schema."+check[0]+" LIMIT 1", im.into, table); err != nil {
 			return err
 		} else if found {
-			return badInput(t.at, check[1], t.table)
+			return badInput(at, check[1], table)
 		}
 	}
 	return nil

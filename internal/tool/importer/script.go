@@ -47,6 +47,7 @@ type script struct {
 	definedBy map[string][]string                            // the columns of each of those
 	unread    map[string]func(func(*lineReader) error) error // reads each file that awaits a statement, by its name
 
+	collations        collations
 	source            source
 	acceptsMySQLsJSON bool
 
@@ -63,6 +64,7 @@ type script struct {
 	begun         Place // of a BEGIN, until its COMMIT has come
 	uncommitted   Place // of the first row that waits for a COMMIT because autocommit is off
 	autocommitOff bool
+	neverRestores bool // as phpMyAdmin did not before its release 3.4
 	fromMydumper  bool // which says in another way that it has finished, so its database may really have been empty
 	tally         tally
 }
@@ -81,6 +83,8 @@ func (sc *script) original() string { return cmp.Or(sc.named, sc.commented, sc.t
 
 var databaseComment = regexp.MustCompile("^-- (?:Host: .* )?Database: `?(.*?)`?\\s*$")
 
+var oldPhpMyAdmin = regexp.MustCompile(`^-- version (2\.\d+|3\.[0-3])\.`)
+
 func (sc *script) comment(at Place, text string) error {
 	switch {
 	case !strings.HasPrefix(text, "/*") && strings.Contains(strings.TrimRight(text, "\r\n"), "\r"):
@@ -90,6 +94,8 @@ func (sc *script) comment(at Place, text string) error {
 			return err
 		}
 		sc.unmatched = at
+	case strings.HasPrefix(text, "-- version "):
+		sc.neverRestores = oldPhpMyAdmin.MatchString(text)
 	case strings.HasPrefix(text, "-- Server version"):
 		sc.source.noteVersion(text)
 	case strings.HasPrefix(text, "-- Dump completed"):
@@ -115,7 +121,7 @@ func (sc *script) followSaved(at Place, target parse.Token, value tokens) error 
 	switch {
 	case open && slices.ContainsFunc(value, func(t parse.Token) bool { return userVariable(t) == sc.oldVariable }):
 		sc.unrestored = Place{}
-	case sc.fromMydumper || !strings.HasPrefix(variable, "old_") || len(value) != 1 || systemVariable(value[0]) == "":
+	case sc.fromMydumper || sc.neverRestores || !strings.HasPrefix(variable, "old_") || len(value) != 1 || systemVariable(value[0]) == "":
 	case !open:
 		sc.unrestored, sc.oldVariable = at, variable
 	case variable == sc.oldVariable: // another dump begins
@@ -231,6 +237,9 @@ func errInsert(at Place) error {
 // statement reads any statement but an INSERT.
 func (sc *script) statement(at Place, text string) (s statement, err error) {
 	ts := sc.modes.lex(text)
+	if replaced := sc.collations.replace(text, ts); replaced != text {
+		text, ts = replaced, sc.modes.lex(replaced)
+	}
 	for len(ts) > 0 && ts[len(ts)-1].Is(";") {
 		ts = ts[:len(ts)-1]
 	}
