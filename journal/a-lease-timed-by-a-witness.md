@@ -99,7 +99,7 @@ The rate holds everywhere. A cluster pays 13 to 21% more CPU. A lone node pays a
 
 **With no peer, the later statements of an open transaction do not wait**, and nor does its `COMMIT`. They have a question asked, and go on. The first build made them wait, which holds every locked row for a trip to the store at each statement.
 Their rows are still right: the transaction began before the freeze, and comes before the successor's commits in the serial order, and a replaced owner commits nothing. But for one trip to the store after the thaw,
-such a transaction can use a privilege that was revoked meanwhile. That is [a known issue](../docs/known-issues.md).
+such a transaction can use a privilege that was revoked meanwhile. That was [mended later](bugs/a-lone-nodes-transaction-outlasted-a-freeze.md).
 
 **A witness that was frozen at the same time** vouches wrongly, as does a store whose dates fall behind by just the length of the freeze. Only a slot for each request would need no clock.
 

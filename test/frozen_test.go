@@ -85,6 +85,41 @@ func TestALoneNodeThatWasFrozenAnswersNothingStale(t *testing.T) {
 	})
 }
 
+func TestALoneNodeThatWasFrozenEndsADroppedAccountsTransaction(t *testing.T) {
+	t.Parallel()
+	r := clustertest.Start(t)
+	first := clustertest.StartNode(t, r, "first", "--clock-file", r.Path("clock"))
+	execute(t, clustertest.Connect(t, first.MySQL, ""), frozenShop)
+	probes := []thawProbe{readProbes[0], {"clerk", "BEGIN; SELECT n FROM stock WHERE id = 1", "SELECT n FROM stock WHERE id = 1"}}
+	wantNothingStale(t, first, r.Path("clock"), probes, func() {
+		execute(t, clustertest.Connect(t, clustertest.StartNode(t, r, "second").MySQL, "shop"), "UPDATE stock SET n = 2; DROP USER clerk")
+	})
+}
+
+// The second node takes only the system database, so no seal stops the first one's commits.
+func TestALoneNodeThatWasFrozenCommitsNothingForADroppedAccount(t *testing.T) {
+	t.Parallel()
+	r := clustertest.Start(t)
+	first := clustertest.StartNode(t, r, "first", "--clock-file", r.Path("clock"))
+	execute(t, clustertest.Connect(t, first.MySQL, ""), frozenShop)
+	probes := []thawProbe{
+		{"root", "DO 0", "DO 0"},
+		{"clerk", "BEGIN; INSERT INTO stock VALUES (11, 1)", "COMMIT"},
+		{"clerk", "BEGIN; SELECT n FROM stock WHERE id = 1", "INSERT INTO stock VALUES (12, 1); COMMIT"},
+		{"clerk", "DO 0", "INSERT INTO stock VALUES (13, 1)"},
+	}
+	var second *localcluster.Node
+	wantNothingStale(t, first, r.Path("clock"), probes, func() {
+		second = clustertest.StartNode(t, r, "second")
+		execute(t, clustertest.Connect(t, second.MySQL, ""), "DROP USER clerk")
+	})
+	first.Kill()
+	var rows int
+	if err := clustertest.Connect(t, second.MySQL, "shop").QueryRow("SELECT COUNT(*) FROM stock WHERE id > 10").Scan(&rows); err != nil || rows > 0 {
+		t.Errorf("the dropped account has committed %d rows (%v)", rows, err)
+	}
+}
+
 func TestALoneNodeThatWasFrozenDeniesNoNewAccount(t *testing.T) {
 	t.Parallel()
 	r := clustertest.Start(t)

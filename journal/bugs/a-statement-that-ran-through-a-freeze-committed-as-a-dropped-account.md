@@ -7,4 +7,4 @@
 - **Fix.** On a node with a peer, each statement asks, and each commit asks again.
 - **Test.** `TestWorkThatIsUnderWayNeedsAWitnessToGoOn`.
 - **Cost.** One more round trip to a peer for each commit, and one for each statement of a pipeline.
-- **Still open.** A node with no peer still shares the packet's question, which is [a known issue](../../docs/known-issues.md#failovers).
+- **Later.** A node with no peer still shared the packet's question, until [each commit came to wait in the log](a-lone-nodes-transaction-outlasted-a-freeze.md).

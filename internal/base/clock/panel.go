@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,7 @@ const (
 // Until Convene, and if it is nil, this machine's clock is trusted, and nobody waits. It is safe for concurrent use.
 type Panel struct {
 	next   atomic.Pointer[Question]
-	latest atomic.Pointer[account] // of the last question that was answered
+	latest atomic.Pointer[finding] // of the last question that was answered
 	peers  atomic.Pointer[[]*Witness]
 	spares atomic.Pointer[[]*Witness]
 	alone  atomic.Bool  // see Alone
@@ -34,9 +35,21 @@ type Panel struct {
 type Question struct {
 	wanted   atomic.Bool
 	answered chan struct{}
+	answer   *finding // set before answered is closed
 
 	number  uint64
 	atStore bool // belongs to the sitting
+}
+
+// finding is the answer to a question. It is immutable.
+type finding struct {
+	account
+	// disproved is when any peer last showed a plainFreeze. The witness that answered may have been frozen too, and so have missed it.
+	disproved Instant
+}
+
+func (f *finding) horizon(age time.Duration) Instant {
+	return max(f.account.horizon(age), min(f.disproved, f.last.asked)+1)
 }
 
 func newQuestion(number uint64) *Question {
@@ -115,6 +128,15 @@ func (q *Question) Answered() bool {
 	}
 }
 
+// Horizon is Panel.Horizon by the answer to this question, which must have come.
+func (q *Question) Horizon(age time.Duration) Instant { return q.answer.horizon(age) }
+
+// ShowsThawSince reports whether the peer that has answered has shown a freeze of seconds, at or after an instant.
+// The store's dates show none, as they may jump.
+func (q *Question) ShowsThawSince(at Instant) bool {
+	return q.answer.resolution == 0 && q.answer.thawed >= at
+}
+
 // Await returns once Horizon allows for every freeze before an Arrival, or else why ctx has ended.
 func (p *Panel) Await(ctx context.Context, q *Question) error {
 	if q.Answered() {
@@ -155,6 +177,16 @@ func (p *Panel) Horizon(age time.Duration) Instant {
 	return p.latest.Load().horizon(age)
 }
 
+// WasRead reports whether the witness that answered last had been read between two instants, and so can time what began at the second.
+func (p *Panel) WasRead(start, end Instant) bool {
+	if p == nil || p.latest.Load() == nil {
+		return false
+	}
+	kept := p.latest.Load().kept
+	before := sort.Search(len(kept), func(i int) bool { return kept[i].heard >= end })
+	return before > 0 && kept[before-1].asked > start
+}
+
 // LastThaw returns when this machine was last shown to have been frozen for seconds, by a witness that has since answered a question.
 func (p *Panel) LastThaw() Instant {
 	if p == nil {
@@ -173,6 +205,8 @@ type sitting struct {
 
 	open  []*Question // those that have been asked and not answered, oldest first
 	asked time.Time   // when one of them was last put
+
+	disproved Instant // see finding
 }
 
 type answer struct {
@@ -264,16 +298,21 @@ func (s *sitting) takeIn(a answer) {
 	if a.err == nil {
 		a.from.trip = max(a.last.heard.Sub(a.last.asked), a.from.trip*7/8)
 	}
+	if a.from != s.store { // whose dates may jump: Checked.Leaps sees to those
+		s.disproved = max(s.disproved, a.thawed)
+	}
 	switch {
 	case a.to == nil || a.to.Answered():
 	case a.err != nil:
 		a.to.atStore = a.to.atStore && a.from != s.store
 	default:
 		s.alone.Store(len(*s.peers.Load()) == 0)
-		if before := s.latest.Swap(&a.account); before == nil || a.thawed >= before.last.asked { // or else another witness saw nothing
+		found := &finding{a.account, s.disproved}
+		if before := s.latest.Swap(found); before == nil || a.thawed >= before.last.asked { // or else another witness saw nothing
 			s.thawed.Store(int64(a.thawed))
 		}
 		for len(s.open) > 0 && s.open[0].number <= a.to.number {
+			s.open[0].answer = found
 			close(s.open[0].answered)
 			s.open = s.open[1:]
 		}

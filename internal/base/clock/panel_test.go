@@ -263,3 +263,20 @@ func TestRandomFreezesLeaveNoLapsedLeaseInForce(t *testing.T) {
 		})
 	}
 }
+
+func TestAFreezeThatTheWitnessSharedEndsALeaseAtTheNextRollCall(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.SetPeers([]*clock.Witness{&c.peers[0].Witness}, &c.peers[1].Witness)
+		began, thawed := c.beginLease(), time.Now()
+		c.freeze(time.Minute)
+		c.peers[0].offset.Store(int64(-time.Minute))
+		for c.holds(began) {
+		}
+		if wrong := time.Since(thawed); wrong > 260*time.Millisecond {
+			c.Errorf("the lease held for %v after the thaw", wrong)
+		}
+		if !c.holds(c.beginLease()) {
+			c.Error("a new lease does not hold")
+		}
+	})
+}

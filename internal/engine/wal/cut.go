@@ -7,28 +7,29 @@ import (
 	"github.com/varvedb/varve/internal/base/codec"
 )
 
-// queued reports whether there are entries that are in no group yet.
+// queued reports whether there are cleared entries that are in no group yet.
 func (w *Writer) queued() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.queue) > 0
+	return w.cleared > 0
 }
 
-// dequeue takes entries off the queue until they reach limitBytes. The caller holds cutting.
+// dequeue takes cleared entries off the queue until they reach limitBytes. The caller holds cutting.
 func (w *Writer) dequeue(limitBytes int64) []*Entry {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	n, bytes := 0, int64(0)
-	for ; n < len(w.queue) && bytes < limitBytes; n++ {
+	for ; n < w.cleared && bytes < limitBytes; n++ {
 		bytes += w.queue[n].backlogBytes
 	}
 	entries := w.queue[:n:n]
+	w.cleared -= n
 	if n == len(w.queue) {
 		w.queue = nil
 	} else if n > 0 {
 		// The queue's waitSet is split. Those who wait for the rest will wake early, and wait again.
 		first := w.waitSets[len(w.waitSets)-1]
-		w.waitSets = append(w.waitSets, &waitSet{through: first.through, backlogBytes: first.backlogBytes - bytes, durable: make(chan struct{})})
+		w.waitSets = append(w.waitSets, &waitSet{began: w.queue[n].appended, through: first.through, backlogBytes: first.backlogBytes - bytes, durable: make(chan struct{})})
 		first.through, first.backlogBytes = entries[n-1].commit.Seq, bytes
 		w.queue = slices.Clone(w.queue[n:])
 	}

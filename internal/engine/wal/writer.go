@@ -90,6 +90,8 @@ type Writer struct {
 	appended base.Commit
 	usage    Usage
 	queue    []*Entry // appended, but not yet in a group
+	cleared  int      // how many of those, from the first, may be sent: see condition.go
+	clearing bool     // clearQueue is running, or has found a condition that does not hold
 	carried  []Group  // not yet durable
 	unmerged []Group  // durable, but not yet archived
 	lastLate base.Seq // the last record that took over LateLanding to become durable
@@ -154,6 +156,10 @@ type Entry struct {
 	payloadBytes int
 	chained      bool // see InChain
 	commit       base.Commit
+	appended     time.Time
+
+	condition Condition
+	question  *clock.Question // by which that is judged, or nil if there is no need
 }
 
 // Spill returns the blob that a large payload was uploaded to, if any.
@@ -164,6 +170,7 @@ func (e *Entry) Spill() *base.BlobRef { return e.spill }
 func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
 	e, err := w.admit(ctx, payload)
 	e.payloadBytes = len(payload)
+	e.condition, _ = ctx.Value(conditionKey{}).(Condition)
 	return e, err
 }
 
@@ -244,10 +251,9 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 	if e.commit, ahead = w.dates.next(w.appended); ahead {
 		w.usage.DatedAhead++
 	}
-	w.appended = e.commit
+	w.appended, e.appended = e.commit, time.Now()
 	if len(w.queue) == 0 {
-		w.waitSets = append(w.waitSets, &waitSet{began: time.Now(), durable: make(chan struct{})})
-		w.stay.Load().route.wake()
+		w.waitSets = append(w.waitSets, &waitSet{began: e.appended, durable: make(chan struct{})})
 	}
 	if w.wanted != nil {
 		close(w.wanted)
@@ -255,7 +261,7 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 	}
 	w.usage.Commits++
 	w.usage.Bytes += int64(e.payloadBytes)
-	w.queue = append(w.queue, e)
+	w.enqueueLocked(e)
 	m := w.waitSets[len(w.waitSets)-1]
 	m.through = e.commit.Seq
 	m.backlogBytes += e.backlogBytes

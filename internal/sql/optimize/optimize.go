@@ -136,6 +136,25 @@ func Statement(env *expr.Env, st *plan.Statement, skip ...string) error {
 
 func (o *optimizer) may(pass string) bool { return !slices.Contains(o.skipped, pass) }
 
+// IsPlainWrite reports whether an optimised statement inserts the values that it lists, or changes
+// one row that it finds by a unique key, and whether it reads nothing else and returns no rows.
+func IsPlainWrite(st *plan.Statement) bool {
+	write, ok := st.Root.(*plan.Write)
+	if !ok || len(st.Results) > 0 || write.File != nil {
+		return false
+	}
+	scans := 0
+	plan.Walk(write, func(n plan.Node) {
+		if _, ok := n.(*plan.Scan); ok {
+			scans++
+		}
+	})
+	if write.Kind == plan.Update || write.Kind == plan.Delete {
+		return scans == 1 && yieldsOneRow(write.Input)
+	}
+	return scans == 0 && write.Input == nil && write.Kind != plan.Truncate
+}
+
 // UsesKey reports whether every table that an optimised write changes is read through ranges of an index.
 func UsesKey(st *plan.Statement) bool {
 	uses := true

@@ -282,6 +282,7 @@ func (pl *Planner) makePlan(ctx *sql.Context, src source) (*Query, *expr.Env, er
 	if err := optimize.Statement(env, q.Statement, pl.Vars.SkippedPasses...); err != nil {
 		return nil, nil, err
 	}
+	q.PlainWrite = !q.CallsFunctions() && optimize.IsPlainWrite(q.Statement)
 	if q.Program, err = exec.Compile(q.Statement, nil); err != nil {
 		return nil, nil, err
 	}

@@ -34,6 +34,7 @@ type Query struct {
 	dependence
 	RowSources   []*storage.Database // whose rows it reads or writes; more than one is an error
 	ReadsCatalog bool                // it names a table of information_schema or mysql
+	PlainWrite   bool                // see optimize.IsPlainWrite; it calls no stored function either
 
 	// These are set only if it calls stored functions.
 	CallsWriter bool         // one of them may write

@@ -146,6 +146,9 @@ func (tx *txnManager) MaySend() bool {
 
 // Send sends a batch of rows ahead of a reply, once they are as safe to tell as the reply would be.
 func (tx *txnManager) Send(ctx context.Context, batch *Result, stream func(*Result) error) error {
+	if err := tx.catchUp(tx.process.Context()); err != nil {
+		return err
+	}
 	if err := tx.holdDatabase(tx.databaseInUse()); err != nil {
 		return err
 	}

@@ -120,6 +120,11 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 // The statement has had its effect, so it is too late for KILL QUERY.
 func (s *Session) prepareReply(req *request, out *output.Buffer, outcome error) error {
 	tx, ctx := s.tx, s.process.Context()
+	if tx.unwitnessed.question != nil && s.needsWitness(req, outcome) {
+		if err := tx.catchUp(ctx); err != nil {
+			return err
+		}
+	}
 	if tx.mode.Open() {
 		s.retrier.record(req, out, outcome)
 		if tx.main != nil {

@@ -36,6 +36,7 @@ type execution struct {
 	retries   []*procedureRetry // those that can still be returned to, the oldest first; at most one for each running body
 
 	tookSnapshot bool // and its transaction has done nothing else
+	plainOK      bool // it is a plain write that has changed something: see witness.go
 	opening      opening
 	inherited    *characteristics // by a BEGIN from the transaction that it has ended, in case it must start over
 

@@ -110,7 +110,7 @@ func (s *Session) addParts(busy *busyParts) {
 	s.locks.Set = place(&busy.lockSet, *s.engine.locks.NewSet(lockset.Config{
 		Host: s.locks, Process: s.process, Vars: s.vars, Memory: s.memory.Account, Origin: s.origin, StoreWaits: s.waits, LockWaits: &s.waits.idleWaits,
 	}))
-	s.tx.guards = s.locks.Guards
+	s.tx.guards, s.tx.holdsLocks = s.locks.Guards, s.holdsLocks
 	if s.engine.clustered() {
 		s.tx.permit = s.pinLocks
 	}

@@ -114,6 +114,9 @@ func (tx *txnManager) open(ctx *sql.Context, name string) (*storage.Database, er
 	}
 	tx.waits.admission.StallBegan()
 	defer tx.waits.admission.Rejoin()
+	if err := tx.catchUp(tx.process.Context()); err != nil { // or it might take a database over by a name that has lapsed
+		return nil, tx.run.fail(err)
+	}
 	return tx.engine.catalog.OpenEntry(ctx, entry)
 }
 

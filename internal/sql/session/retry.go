@@ -274,7 +274,11 @@ func (r *retrier) rollback(ctx context.Context) error {
 	if r.tx.main == nil {
 		return nil
 	}
-	return r.retry(ctx, &retryPoint{savedState: r.tx.save(), scope: ofStatement}, nil, func() error { return r.tx.main.Rollback(r.process.Context()) })
+	err := r.retry(ctx, &retryPoint{savedState: r.tx.save(), scope: ofStatement}, nil, func() error { return r.tx.main.Rollback(r.process.Context()) })
+	if err != nil {
+		return err
+	}
+	return r.tx.catchUp(r.process.Context()) // now that it holds no row
 }
 
 // movedTo returns where a database is, if err says that it is elsewhere.

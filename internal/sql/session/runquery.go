@@ -92,6 +92,7 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output.Buffe
 		r.noteRows(-1, max(rows, env.FoundRows))
 	case len(q.Results) == 0:
 		out.AddOK(env.OK)
+		r.run.plainOK = q.PlainWrite && env.OK.RowsAffected > 0
 	}
 	return nil
 }

@@ -252,7 +252,7 @@ func (s *Session) Use(name string) error {
 }
 
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
-	s.noteArrival()
+	s.noteArrival(req)
 	req.time = s.engine.now()
 	s.held.begin(req)
 	s.ranAsWrite, s.callOpensNothing = s.prepared.named(req.Statement).Is(parse.Writes|parse.Calls), false
@@ -421,6 +421,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		} else if err := s.syncAccount(ctx); err != nil {
 			return nil, err
 		}
+		req.time = s.engine.now() // which a witness may have put forward over a freeze
 	}
 	if req.Statement.Is(parse.CommitsItself) { // perhaps to the system database
 		var endOffer func()

@@ -25,6 +25,8 @@ type transaction struct {
 	showedProvisional bool
 	// withheld says that a reply is being held, and what it shows is not yet confirmed.
 	withheld bool
+	// unwitnessed is what it has done without waiting for a witness.
+	unwitnessed unwitnessed
 	// moment is the time of a dump's snapshot, unless main has that: see snapshotMoment.
 	moment base.Timestamp
 	// asked is when WITH CONSISTENT SNAPSHOT was said, if there was no database to take one of.

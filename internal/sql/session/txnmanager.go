@@ -48,6 +48,8 @@ type txnManager struct {
 	permit func(context.Context) (txn.Permit, error)
 	// guards is lockset.Set.Guards.
 	guards func() txn.Guards
+	// holdsLocks is Session.holdsLocks.
+	holdsLocks func() bool
 
 	meter   *statementMeter
 	hotRows *hotRowPolicy
@@ -140,7 +142,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		KeepsLocks:   tx.vars.KeepLocks,
 		GivesWay:     policy.Pipelined,
 		Client:       tx.hotRows.shedClient(),
-		Witnessed:    tx.arrival.Answered(),
+		Witnessed:    tx.arrival.Answered() || tx.unwitnessed.question != nil,
 		LockTimeout:  tx.lockTimeout(),
 		StoreTimeout: tx.vars.StoreTimeout,
 		Stalls:       tx.waits,
@@ -235,29 +237,24 @@ func (tx *txnManager) tryCommit() error {
 
 // commitWith leaves the wait for the store to pending, unless that is nil.
 func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
-	if tx.main == nil {
-		return nil
+	ctx := tx.process.Context()
+	if tx.main != nil && tx.main.Wrote() {
+		ctx, err = tx.admitWrites(ctx)
+	} else {
+		err = tx.catchUp(ctx)
 	}
-	if tx.main.Wrote() {
-		if err := tx.confirmName(); err != nil {
-			return err
-		}
-		if tx.process.Principal.Dropped() { // Confirm has brought the accounts up to date
-			return accountDropped(tx.process.Client.User)
-		}
-		if err := tx.modes.CheckWritable(tx.main.database); err != nil {
-			return err
-		}
+	if err != nil || tx.main == nil {
+		return err
 	}
 	tx.committedTemporary = tx.committedTemporary || tx.temporary.Wrote()
 	tx.tracker.StallBegan() // a procedure may commit in the middle of its statement
 	var commit base.Commit
 	if pending != nil {
-		commit, err = pending.Commit(tx.process.Context(), tx.main.Txn)
+		commit, err = pending.Commit(ctx, tx.main.Txn)
 	} else if tx.temporary != nil && !tx.mode.Open() && !tx.main.Wrote() { // it need not wait for commits that it has not read
-		err = tx.main.ConfirmReads(tx.process.Context())
+		err = tx.main.ConfirmReads(ctx)
 	} else {
-		commit, err = tx.main.Commit(tx.process.Context())
+		commit, err = tx.main.Commit(ctx)
 	}
 	tx.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
@@ -320,6 +317,9 @@ func (tx *txnManager) prepareEffect(effect rerun.Effects) error {
 	case tx.main != nil && tx.main.CountsOnReplay() && tx.replayable():
 		tx.replayFailed = true // so that a procedure's next transaction queues too
 		return run.fail(errMustQueue)
+	}
+	if err := tx.catchUp(tx.process.Context()); err != nil {
+		return tx.run.fail(err)
 	}
 	tx.run.Add(effect)
 	if effect == rerun.Irreversible {

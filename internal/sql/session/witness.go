@@ -1,17 +1,35 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// Leases, accounts and locks all lapse with time, which a frozen machine does not see pass. So a request first waits for a witness: see clock.Panel.
+// Leases, accounts and locks all lapse with time, which a frozen machine does not see pass. So a request waits for a witness: see
+// clock.Panel. Most do so before they run. A write may go ahead instead, so that no row stays locked while a witness is asked.
+//
+// Invariant: of work that has gone ahead, nothing leaves the session but the plain OK of a write in an open transaction. Any other
+// reply or effect comes after catchUp. A commit hands the warrant to the log, which sends nothing until it has held: see wal.Condition.
+
+// unwitnessed is the work of a transaction that has gone ahead. The zero value is none.
+type unwitnessed struct {
+	warrant  tenant.Warrant  // of the earliest such work
+	question *clock.Question // of the latest
+}
+
+var errFrozen = fmt.Errorf("%w: this node has been frozen, or accounts or names have changed while it could not tell the time", base.ErrNotCommitted)
 
 // Witnesses returns those of this node's clock.
 func (e *Engine) Witnesses() *clock.Panel { return e.system.Witnesses() }
@@ -24,23 +42,89 @@ func (e *Engine) SyncForLogin(ctx context.Context) error {
 	return e.Sync(ctx)
 }
 
-func (s *Session) noteArrival() {
+// noteArrival lets the statements of a pipeline share a trip to the store, as they had all arrived before it. One that
+// changes the system asks for itself, since no log checks its account again.
+func (s *Session) noteArrival(req *request) {
 	s.arrival = s.engine.Witnesses().Arrival()
-	if s.conn.Arrival != nil && s.engine.Witnesses().Alone() {
+	if s.conn.Arrival != nil && s.engine.Witnesses().Alone() && !s.prepared.named(req.Statement).Is(parse.ChangesSystem|parse.Administers) {
 		s.arrival = s.conn.Arrival()
 	}
 }
 
-// allowForFreezes returns once nothing that had lapsed when a request arrived can pass for valid.
+// allowForFreezes returns once nothing that had lapsed when a request arrived can pass for valid, unless the request may go ahead.
 func (s *Session) allowForFreezes(ctx context.Context, req *request) error {
-	st := req.Statement
-	begin, _ := st.AST.(*parse.Begin)
-	within := begin != nil && !begin.Snapshot || // it reads nothing, so the next statement waits
-		s.tx.main != nil && !st.Is(parse.MayCommit|parse.CommitsItself|parse.Administers|parse.UsesNamedLocks)
-	if err := s.awaitWitness(ctx, within && !s.locks.Holds()); err != nil {
+	if begin, ok := req.Statement.AST.(*parse.Begin); ok && !begin.Snapshot && !s.holdsLocks() {
+		return nil // it reads nothing, so the next statement waits
+	} else if !s.arrival.Answered() && s.mayGoAhead(req) {
+		return s.tx.goAhead(ctx, s.arrival)
+	}
+	if err := s.awaitWitness(ctx, s.arrival); err != nil {
+		return err
+	} else if err := s.tx.catchUp(ctx); err != nil {
 		return err
 	}
 	return s.checkLocksAfterThaw()
+}
+
+// mayGoAhead is true of a write that commits itself, or that is not the first statement of its transaction.
+// The first asks while the transaction holds no row.
+func (s *Session) mayGoAhead(req *request) bool {
+	switch req.Statement.AST.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+		first := s.tx.main == nil && (s.tx.mode.Open() || !s.vars.Autocommit)
+		strict := s.holdsLocks() || s.tx.asksReadCommitted() || s.vars.Temporary != nil
+		return !first && !strict && !req.Describe && s.engine.catalog.CanBeTimed()
+	}
+	return false
+}
+
+func (s *Session) holdsLocks() bool { return s.locks.Holds() || s.locks.HoldsUpOthers() }
+
+// goAhead has a question asked, and notes what the transaction relies on until that is answered.
+func (tx *txnManager) goAhead(ctx context.Context, q *clock.Question) error {
+	if tx.unwitnessed.question.Answered() {
+		err := tx.catchUp(ctx)
+		if err != nil {
+			return err
+		} else if tx.unwitnessed.warrant, err = tx.engine.catalog.SyncWithWarrant(ctx); err != nil {
+			return err
+		}
+	}
+	tx.unwitnessed.question = q
+	tx.engine.Witnesses().Ask(q)
+	return nil
+}
+
+// catchUp waits for a witness to bear out the work that has gone ahead. Its error ends the transaction.
+func (tx *txnManager) catchUp(ctx context.Context) error {
+	work := tx.unwitnessed
+	if work.question == nil {
+		return nil
+	}
+	holds, err := false, tx.awaitWitness(ctx, work.question)
+	if err == nil {
+		holds, err = work.warrant.Holds(ctx, work.question)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %v", base.ErrNotCommitted, err)
+	} else if !holds {
+		return errFrozen
+	}
+	tx.unwitnessed = unwitnessed{}
+	return nil
+}
+
+// needsWitness reports whether a statement that has gone ahead must catch up before its reply, or its own commit.
+func (s *Session) needsWitness(req *request, outcome error) bool {
+	switch {
+	case outcome != nil:
+		return !s.saysNothing(outcome) || s.leftTraces(req)
+	case len(s.tx.auxiliary) > 0: // no commit is fenced by those databases
+		return true
+	case !s.tx.mode.Open():
+		return false // its commit sees to it
+	}
+	return !s.run.plainOK || s.run.Has(rerun.Changed|rerun.Raised) || s.WarningCount() > 0 || req.Statement.Is(parse.UsesSession)
 }
 
 // checkLocksAfterThaw returns an error if that has ended the session.
@@ -53,7 +137,7 @@ func (s *Session) checkLocksAfterThaw() error {
 	return nil
 }
 
-// pinLocks returns the permit for a commit, which has waited for a witness.
+// pinLocks returns the permit for a commit.
 func (s *Session) pinLocks(ctx context.Context) (txn.Permit, error) {
 	if err := s.checkLocksAfterThaw(); err != nil {
 		return nil, err
@@ -61,28 +145,53 @@ func (s *Session) pinLocks(ctx context.Context) (txn.Permit, error) {
 	return s.locks.Pin(ctx)
 }
 
-// confirmName returns a base.ErrNotCommitted unless the main database still has its name. It brings the accounts up to date too.
-func (tx *txnManager) confirmName() error {
-	ctx := tx.process.Context()
-	if panel := tx.engine.Witnesses(); !panel.Alone() { // the statement may have run through a freeze
-		tx.arrival = panel.Arrival()
+// admitWrites checks that the main database still has its name and takes writes, and that the account still exists.
+// It returns the context for the commit, in which the log finds what those checks have relied on.
+func (tx *txnManager) admitWrites(ctx context.Context) (context.Context, error) {
+	panel, locked := tx.engine.Witnesses(), tx.holdsLocks()
+	var err error
+	if locked { // so that locks which had lapsed by its arrival cost only this session, and not a reopening of the database
+		err = tx.awaitWitness(ctx, tx.arrival)
 	}
-	if err := tx.awaitWitness(ctx, true); err != nil {
-		return fmt.Errorf("%w: %v", base.ErrNotCommitted, err)
+	if err == nil {
+		err = tx.goAhead(ctx, panel.Arrival())
 	}
-	return tx.engine.catalog.Confirm(ctx, tx.main.database)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", base.ErrNotCommitted, err)
+	}
+	if err = tx.engine.catalog.Confirm(ctx, tx.main.database); err != nil {
+		return nil, err
+	} else if tx.process.Principal.Dropped() { // Confirm has brought the accounts up to date
+		return nil, accountDropped(tx.process.Client.User)
+	} else if err = tx.modes.CheckWritable(tx.main.database); err != nil {
+		return nil, cmp.Or(tx.catchUp(ctx), err)
+	} else if panel.Arrival() == nil {
+		return ctx, nil
+	} else if locked {
+		return wal.WithCondition(ctx, underLocks{tx.unwitnessed.warrant, panel, panel.LastThaw()}), nil
+	}
+	return wal.WithCondition(ctx, tx.unwitnessed.warrant), nil
 }
 
-// awaitWitness waits for an answer about the running request. Within a transaction it does not wait for the store, for rows would
-// stay locked meanwhile. That transaction comes before any freeze in the serial order, and its commit is fenced like any other.
-func (c *core) awaitWitness(ctx context.Context, withinTransaction bool) error {
-	if c.arrival.Answered() {
-		return nil
-	} else if panel := c.engine.Witnesses(); withinTransaction && panel.Alone() {
-		panel.Ask(c.arrival)
+// underLocks is the wal.Condition of a session that holds named locks or tables, which outlast no freeze that a witness can show.
+type underLocks struct {
+	tenant.Warrant
+	panel    *clock.Panel
+	lastThaw clock.Instant
+}
+
+func (u underLocks) Holds(ctx context.Context, q *clock.Question) (bool, error) {
+	if u.panel.LastThaw() != u.lastThaw {
+		return false, nil
+	}
+	return u.Warrant.Holds(ctx, q)
+}
+
+func (c *core) awaitWitness(ctx context.Context, q *clock.Question) error {
+	if q.Answered() {
 		return nil
 	}
 	c.tracker.StallBegan()
 	defer c.tracker.Resume()
-	return c.engine.system.AwaitWitness(system.WithStoreTimeout(ctx, c.vars.StoreTimeout), c.arrival)
+	return c.engine.system.AwaitWitness(system.WithStoreTimeout(ctx, c.vars.StoreTimeout), q)
 }

@@ -70,6 +70,9 @@ func (c *Cache) Drive(gate *version.Gate) { c.gate = gate }
 // Now returns the time of day by which this node dates its changes.
 func (c *Cache) Now() time.Time { return c.clock.Wall() }
 
+// Clock returns this node's.
+func (c *Cache) Clock() clock.Clock { return c.clock }
+
 // Witnesses returns those of this node's clock.
 func (c *Cache) Witnesses() *clock.Panel { return clock.PanelOf(c.clock) }
 
@@ -101,6 +104,9 @@ func (c *Cache) Get(ctx context.Context) (*State, error) {
 	}
 	return r.state, nil
 }
+
+// LastRead returns a moment after which Last was current.
+func (c *Cache) LastRead() clock.Instant { return c.current.Load().asked.at }
 
 // ShutOut reports whether the last reading failed because this build cannot work with the store, or with its owner.
 func (c *Cache) ShutOut() bool { return c.shutOut.Load() }
