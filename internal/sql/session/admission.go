@@ -10,7 +10,7 @@ import (
 
 // Package quota decides when an overloaded node refuses work. This file decides what it may refuse: only a request
 // that its client can send again, having lost nothing. BEGIN and COMMIT never ask for a turn. A refusal
-// ends the transaction as any other loss does, so what follows it cannot commit alone: see loss.go.
+// ends the transaction as any other loss does, so what follows it cannot commit alone: see package conn.
 
 var _ expr.Sharer = (*Session)(nil)
 

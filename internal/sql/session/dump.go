@@ -57,7 +57,7 @@ const dumpRetryPause = 100 * time.Millisecond
 // mostDumpShortages ends the repetition of a statement that will never have enough memory.
 const mostDumpShortages = 600
 
-// runForDump is runUnlessLost on the node that a dump tool is connected to.
+// runForDump is runIfAllowed on the node that a dump tool is connected to.
 func (s *Session) runForDump(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	use, _ := req.Statement.AST.(*sqlparser.Use)
 	if moment := s.tx.snapshotMoment(); use != nil && moment != 0 && !system.SameName(use.DBName.String(), s.snapshotDatabase()) {
@@ -70,11 +70,11 @@ func (s *Session) runForDump(ctx context.Context, req *request, stream func(*Res
 			return nil, err
 		}
 	}
-	if s.eventOf(req) != txnmode.Aside {
-		return s.runBehindOpener(ctx, req, stream)
+	if s.commandOf(req).RoleIn(s.tx.mode) != txnmode.Aside {
+		return s.runIfAllowed(ctx, req, stream)
 	}
 	for first, shortages := *req, 0; ; *req = first {
-		result, err := s.runBehindOpener(ctx, req, nil) // rows that had been sent could not be taken back
+		result, err := s.runIfAllowed(ctx, req, nil) // rows that had been sent could not be taken back
 		if sqlerr.OutOfMemory.Is(err) {
 			shortages++
 		}

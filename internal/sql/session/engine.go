@@ -4,7 +4,7 @@
 // before a reply, and when statements are replayed.
 //
 // Transactions are optimistic, and one that fails validation is retried on the server by statement replay
-// (retry.go, replay.go). A statement passes through Session.Execute, serve, runUnlessLost, runAnywhere, router.route,
+// (retry.go, replay.go). A statement passes through Session.Execute, serve, runIfAllowed, runAnywhere, router.route,
 // runHere, dispatch, transact, attempt, step and runStatement, in that order.
 //
 // Invariants:
@@ -13,6 +13,7 @@
 //   - Nothing that depends on data reaches the client, not even an error, until the lease has been checked.
 //   - A replay stands only if every reply that the client has seen comes out the same.
 //   - Package txnmode decides how the transaction's mode changes, from the statement's parse.Traits.
+//   - Package conn decides what a client may run after a failure.
 //   - Package rerun decides whether a statement that failed while it ran may run again.
 package session
 

@@ -166,14 +166,7 @@ func (s *Session) runAgain(ctx context.Context, req *request, out *output.Buffer
 func (c *core) saysNothing(err error) bool { return isTransient(err) && !c.run.signalled.Chose(err) }
 
 // isTransient reports whether err has the number of a passing condition, such as a timeout.
-func isTransient(err error) bool {
-	switch sqlerr.Translate(err).Num {
-	case sqlerr.Interrupted.Number, sqlerr.LockTimeout.Number, sqlerr.Locked.Number, sqlerr.Internal.Number,
-		sqlerr.OutOfMemory.Number, sqlerr.OutOfResources.Number, sqlerr.Suspended.Number:
-		return true
-	}
-	return err == errMustWrite
-}
+func isTransient(err error) bool { return sqlerr.IsTransient(err) || err == errMustWrite }
 
 // step runs the request in s.run. If it fails, it leaves no write behind, but for a procedure's earlier statements.
 func (s *Session) step(ctx context.Context, out *output.Buffer) (err error) {

@@ -6,11 +6,11 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/conn"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -63,7 +63,7 @@ func (s *Session) runHolding(ctx context.Context, req *request, stream func(*Res
 		if err := s.ConfirmHeld(); err != nil {
 			return nil, err
 		}
-		return s.runBehindOpener(ctx, req, stream)
+		return s.runIfAllowed(ctx, req, stream)
 	}
 	if !h.any {
 		h.from = s.tx.save()
@@ -75,7 +75,7 @@ func (s *Session) runHolding(ctx context.Context, req *request, stream func(*Res
 		}
 	}
 	req.held = req.followedByAnother && !ends
-	result, err := s.runBehindOpener(ctx, req, stream)
+	result, err := s.runIfAllowed(ctx, req, stream)
 	if h.any && err != nil && (ends || sqlerr.EndsTransaction(err) || s.tx.main == nil && !s.router.inRemoteTransaction()) {
 		err = s.voidHeld(err, !ends)
 	}
@@ -108,7 +108,7 @@ func (s *Session) voidHeld(cause error, lost bool) error {
 	err := endingTransaction(cause)
 	if lost {
 		s.tx.abort()
-		s.tx.mode, s.loss = txnmode.Lost, loss{cause: sqlerr.Translate(err)}
+		s.tell(conn.HeldRepliesLost{Err: err})
 	}
 	tables := s.vars.Temporary
 	s.retrier.restore(&s.held.from)
@@ -118,11 +118,6 @@ func (s *Session) voidHeld(cause error, lost bool) error {
 	s.router.noteLocalChange()
 	s.held.void = err
 	return err
-}
-
-// sentAhead reports whether the client may have sent more of its transaction, not knowing of the running statement's failure.
-func (s *Session) sentAhead(req *request) bool {
-	return s.conn.Pipelines != nil && !req.Describe && s.conn.Pipelines()
 }
 
 // confirmWithheld does so wherever the transaction is.

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/conn"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/feed"
@@ -101,9 +102,7 @@ type Session struct {
 
 	pin      feed.Pin
 	router   router
-	loss     loss // what ended the transaction, if its mode is a failed one
-	opener   failedOpener
-	setup    failedSetup
+	guards   conn.State
 	underway workUnderway
 	held     heldReplies
 
@@ -288,7 +287,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		s.noteError(err)
 	}
 	if !s.process.Forwarded && !req.Describe {
-		s.noteSetup(s.prepared.named(sent), err)
+		s.noteAnswer(s.prepared.named(sent), err)
 	}
 	return result, err
 }
@@ -306,7 +305,7 @@ func (s *Session) runGuarded(ctx context.Context, req *request, stream func(*Res
 			return nil, err
 		}
 	}
-	run := (*Session).runBehindOpener
+	run := (*Session).runIfAllowed
 	if s.dumping() && !s.process.Forwarded {
 		run = (*Session).runForDump
 	}

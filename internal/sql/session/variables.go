@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/sql/conn"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
@@ -99,9 +100,10 @@ func (s *Session) forgetFileCharset() error {
 
 // OutlastingReset returns a function that gives a new session this one's current database and roles, which a reset keeps in MySQL, and so what has failed to set them.
 func (s *Session) OutlastingReset() (carryOver func(*Session) error) {
-	database, roles, setup := s.GetCurrentDatabase(), s.vars.Roles, s.setup
+	database, roles := s.GetCurrentDatabase(), s.vars.Roles
+	guards, _ := conn.Step(s.guards, conn.Reset{})
 	return func(next *Session) error {
-		next.setup = setup
+		next.guards = guards
 		next.SetCurrentDatabase(database)
 		if roles == next.vars.Roles {
 			return nil

@@ -181,6 +181,15 @@ func Cause(err error) error {
 	}
 }
 
+// IsTransient reports whether err has the number of a passing condition that fails only its statement, such as a timeout.
+func IsTransient(err error) bool {
+	switch Translate(err).Num {
+	case Interrupted.Number, LockTimeout.Number, Locked.Number, Internal.Number, OutOfMemory.Number, OutOfResources.Number, Suspended.Number:
+		return true
+	}
+	return false
+}
+
 // EndsTransaction reports whether a statement that fails with err takes its
 // whole transaction with it. That is what SQLSTATE class 40 means.
 func EndsTransaction(err error) bool { return err != nil && Translate(err).State[:2] == "40" }

@@ -65,7 +65,7 @@ func (c *client) pipelines() bool {
 // out of a buffer, this package's or that of TLS. And each TCP segment acknowledges all that its sender had received,
 // so a reply that is still unacknowledged has crossed the command on the network. Only a loss is worth that system call.
 func (c *client) noteArrival() {
-	if c.socket.wroteLast() || (c.toldOfLoss || c.session.Load().OpenerFailed()) && c.socket.unacknowledged() {
+	if c.socket.wroteLast() || (c.toldOfLoss || c.session.Load().DependsOnHearing()) && c.socket.unacknowledged() {
 		c.sentAhead = true
 		c.session.Load().SentEarly(c.toldOfLoss)
 		c.updateStatus()

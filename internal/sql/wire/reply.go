@@ -44,7 +44,7 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) er
 		s.OfferToHold()
 	}
 	result, err := s.Execute(st, args, r.stream)
-	c.toldOfLoss = err != nil && s.PresumesLossHeard()
+	c.toldOfLoss = err != nil && s.TakePresumedLoss()
 	err = c.endFile(err)
 	c.updateStatus()
 	if void := c.holdOrRelease(result); void != nil {

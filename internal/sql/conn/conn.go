@@ -1,0 +1,143 @@
+// Package conn is the client's end of a session: the state machine that decides what a connection may run after
+// a command has failed. It does no I/O, and never sees a statement's text or syntax tree. Its caller describes each
+// thing that happens as an Event, passes that to Step, and carries out the Effects.
+//
+// The problem is that Varve can fail where MySQL cannot. In MySQL only a write, a locking read or a COMMIT can lose
+// a transaction and keep its connection, and no fault fails a BEGIN, a SET or a USE. So applications and drivers
+// carry on after such errors, and some have sent their next commands before the error arrives. Those commands would
+// commit half of a transaction, or run in the wrong database. Three guards prevent that:
+//
+//	loss.go    a transaction was lost, and its client may not know
+//	opener.go  the command that was to begin a transaction has failed
+//	setup.go   a command that was to prepare the session, such as SET or USE, has failed
+//
+// The events of one command come in this order:
+//
+//	SentEarly      if it was sent before the last reply had arrived
+//	Arrived        Step says whether to run it
+//	Ran            if it was run
+//	Answered       the client gets its outcome
+//	RestSkipped    if it failed, and its text has more statements
+//	OpenerFailed   if it failed, and may have been meant to begin a transaction
+//
+// Invariants:
+//   - No statement that its client meant for a transaction commits alone.
+//   - A command that Step refuses has not been run.
+//   - While State.Calm holds, a command that succeeds changes nothing here, so its events may be left out.
+package conn
+
+import (
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/txnmode"
+)
+
+// State is all that the guards remember. The zero State is that of a new connection.
+type State struct {
+	// Mode is that of the session's transaction. Running a command changes it too, so the caller updates it before each Step.
+	Mode txnmode.Mode
+
+	loss    loss // what ended the transaction, if Mode is a failed one
+	opener  failedOpener
+	setup   failedSetup
+	running passage // of the command between its Arrived and its Ran
+}
+
+// Effects are what the caller of Step must do.
+type Effects struct {
+	// Run says to run the command that has arrived, in the new State's Mode, and then to report that it Ran.
+	Run bool
+	// AsOf, unless it is zero, is the time as of which that command reads: that of a dump whose transaction was lost.
+	AsOf base.Timestamp
+	// RollBack says to roll back any transaction that the command has opened.
+	RollBack bool
+	// Changed says that the session has changed without the knowledge of the node that ran its last command.
+	Changed bool
+	// Err, unless it is nil, is the command's reply, in place of any other.
+	Err error
+	// Disconnect says to end the connection after that reply.
+	Disconnect bool
+}
+
+// Step returns the state that follows an event, and what must be done about it.
+func Step(s State, event Event) (State, Effects) {
+	var effects Effects
+	switch e := event.(type) {
+	case SentEarly:
+		effects = s.sentEarly(e)
+	case Arrived:
+		effects = s.arrived(e)
+	case Ran:
+		effects = s.ran(e)
+	case Answered:
+		s.noteSetup(e)
+	case OpenerFailed:
+		s.noteOpener(e)
+	case RestSkipped:
+		s.noteSkipped(e)
+	case HeldRepliesLost:
+		s.lose(e.Err)
+	case Reset:
+		s = State{setup: s.setup}
+	}
+	if !effects.Run {
+		s.running = passage{}
+	}
+	return s, effects
+}
+
+// Calm reports whether no guard is up, so that any command would be run.
+func (s *State) Calm() bool {
+	return !s.Mode.Failed() && s.opener.opening == parse.OpensNothing && !s.setup.guards()
+}
+
+// DependsOnHearing reports whether it matters that the client has heard its last error. If so, the caller must look
+// closely at whether the next command was SentEarly.
+func (s *State) DependsOnHearing() bool {
+	return s.opener.opening != parse.OpensNothing || s.setup.fresh || s.setup.endangers != noDependents
+}
+
+func (s *State) sentEarly(e SentEarly) Effects {
+	s.opener.unheard, s.setup.unheard = true, s.setup.unheard || s.setup.fresh
+	if e.BehindLoss {
+		s.Mode = txnmode.Lost
+	}
+	return Effects{Changed: e.BehindLoss}
+}
+
+// arrived takes a command past each guard in turn.
+func (s *State) arrived(e Arrived) Effects {
+	if err := s.refuseBehindSetup(e); err != nil {
+		return Effects{Err: err, Disconnect: true}
+	}
+	if err := s.refuseBehindOpener(e.Command); err != nil {
+		return Effects{Err: err, Disconnect: true}
+	}
+	effects := s.passLoss(e)
+	if !effects.Run {
+		s.leaveOpener(e.Command, effects.Err, e.Followed)
+	}
+	return effects
+}
+
+// ran takes a command's outcome back through the guards.
+func (s *State) ran(e Ran) Effects {
+	effects := s.leaveLoss(e)
+	if effects.Err != nil {
+		e.Err = effects.Err
+	}
+	s.leaveOpener(e.Command, e.Err, e.Followed)
+	return effects
+}
+
+// passage is what the guards decided about a command as it arrived. It is zero if they were calm.
+type passage struct {
+	// behind is the opener whose failure the command may put right, and mendsOpener says that it does so by succeeding.
+	behind      parse.Opening
+	mendsOpener bool
+
+	// The rest is set if the command arrived in a failed mode.
+	before, after txnmode.Mode
+	role          txnmode.Event
+	action        txnmode.Action
+}
