@@ -1,5 +1,7 @@
 # One account for both plugins
 
+[The default has since changed](salted-passwords.md). This page still describes accounts of `mysql_native_password`.
+
 MySQL 9's client has `mysql_native_password` only as a plugin file, which some packages leave out. Such a client got 2059 from a new
 node, even as a root with no password. The aim was that a new account works with every client, with or without TLS.
 

@@ -51,7 +51,7 @@ func (c tools) oracleAsRoot(input, name string, args ...string) string {
 
 func TestOracleClientsLogIn(t *testing.T) {
 	c := startOracleTools(t)
-	c.oracleAsRoot("CREATE USER new IDENTIFIED BY 'p', by_tls IDENTIFIED WITH caching_sha2_password BY 'p', by_rsa IDENTIFIED WITH caching_sha2_password BY 'p'", "mysql")
+	c.oracleAsRoot("CREATE USER new IDENTIFIED WITH mysql_native_password BY 'p', by_tls IDENTIFIED BY 'p', by_rsa IDENTIFIED BY 'p'", "mysql")
 	const clear, encrypted = "--ssl-mode=DISABLED", "--ssl-mode=REQUIRED"
 	for _, step := range []struct{ user, password, flags, want string }{
 		{"root", "", clear, "root@%"},
@@ -69,6 +69,19 @@ func TestOracleClientsLogIn(t *testing.T) {
 		if got, _ := exec.CommandContext(t.Context(), program, args...).CombinedOutput(); !strings.HasPrefix(string(got), step.want) {
 			t.Errorf("%+v: %s", step, got)
 		}
+	}
+}
+
+// MySQL's client will send a password only over TLS, unless it is told to fetch the RSA key.
+func TestOracleClientsLogInOnTheDefaults(t *testing.T) {
+	t.Parallel()
+	need(t, oracleProgram("mysql"))
+	host, port, _ := net.SplitHostPort(clustertest.StartNode(t, clustertest.Start(t, "--latency", "1ms-5ms"), "node").MySQL)
+	c := tools{t, host, port}
+	c.oracleAsRoot("CREATE USER salted IDENTIFIED BY 'p'", "mysql")
+	program, args := c.oracle("salted", "p", "mysql", "--skip-column-names")
+	if got := c.run("SELECT CURRENT_USER()", program, args...); !strings.HasPrefix(got, "salted@%") {
+		t.Error(got)
 	}
 }
 

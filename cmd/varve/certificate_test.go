@@ -83,10 +83,10 @@ func TestABadCertificateLeavesTheOldOneInUse(t *testing.T) {
 
 func TestCommandsCheckTheCertificateThatTheyAreShown(t *testing.T) {
 	t.Setenv(rootPasswordVariable, "")
-	serve := func(config *tls.Config, pairs keyPairs) *server.Process {
+	serve := func(config *tls.Config, autoTLS bool, pairs keyPairs) *server.Process {
 		p, err := server.Start(t.Context(), server.Config{
 			Bucket: simstore.NewMemory(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", MemoryBytes: server.MinMemoryBytes, MaxConnections: 10,
-			Logger: slog.New(slog.DiscardHandler), TLS: config, CertificateExpiries: pairs.expiries,
+			Logger: slog.New(slog.DiscardHandler), TLS: config, AutoTLS: autoTLS, CertificateExpiries: pairs.expiries,
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -102,15 +102,11 @@ func TestCommandsCheckTheCertificateThatTheyAreShown(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return serve(config, pairs), options.tlsCert
-	}
-	placeholder, err := certificate.Placeholder()
-	if err != nil {
-		t.Fatal(err)
+		return serve(config, true, pairs), options.tlsCert
 	}
 	named, authority := certified("127.0.0.1")
 	misnamed, itsAuthority := certified("127.0.0.2")
-	plain, nameless := serve(nil, nil), serve(&tls.Config{Certificates: []tls.Certificate{placeholder}}, nil)
+	plain, nameless := serve(nil, false, nil), serve(nil, true, nil)
 	for name, c := range map[string]struct {
 		node    *server.Process
 		trust   certificate.Trust

@@ -117,13 +117,14 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	// Off by default: see shedVariable in internal/sql/variable/define.go.
 	flags.BoolVar(&options.QueueHotRows, "queue-hot-rows", false, "never turn a transaction away from a hot row, even if the row's queue takes every connection")
 	flags.DurationVar(&options.IdleAfter, "idle-after", 5*time.Minute, "how long an unused database stays open; 0 for ever")
-	// Gain: with --tls-key, clients can encrypt their statements and results.
+	// Gain: with --tls-key, clients can tell the node from an impostor.
 	// The cost was not measured; varve bench --tls is for that.
 	// Off because it needs a certificate, which only the operator can supply.
 	// Turn it on whenever clients connect over a network.
 	// Journal: none; see docs/security.md.
 	flags.StringVar(&options.tlsCert, "tls-cert", "", "PEM `file` of the certificate chain to offer clients")
 	flags.StringVar(&options.tlsKey, "tls-key", "", "PEM `file` of its private key")
+	flags.BoolVar(&options.AutoTLS, "auto-tls", true, "without --tls-cert, offer clients a self-signed certificate, as MySQL does; many will send a password only over TLS")
 	// Gain: no client can send statements in the clear by mistake. Not measured.
 	// Off because it needs --tls-cert, and turns away every client that is not set up for TLS.
 	// Turn it on with --tls-cert, once all clients use TLS.

@@ -247,7 +247,7 @@ func TestWhatToolsAsk(t *testing.T) {
 	root.run("set global slow_query_log = on")
 	ann.expect("select @@slow_query_log, @@long_query_time", "1|1")
 	ann.expect("show events; show profiles", "")
-	ann.expect("show create user current_user()", "CREATE USER `ann`@`%` IDENTIFIED WITH 'mysql_native_password' AS '<secret>' REQUIRE NONE")
+	ann.expect("show create user current_user()", "CREATE USER `ann`@`%` IDENTIFIED WITH 'caching_sha2_password' AS '<secret>' REQUIRE NONE")
 	if !strings.Contains(ann.table("show grants"), "ON `shop`.* TO `ann`") || ann.try("show create user root") == nil || ann.try("show grants for root") == nil {
 		t.Error("a tenant must see its own account, and no other")
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/certificate"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster"
@@ -81,6 +82,8 @@ type Config struct {
 	RootPassword string // for a new store
 	TLS          *tls.Config
 	RequireTLS   bool
+	// AutoTLS offers MySQL clients a placeholder certificate if TLS is nil. The flag is on by default.
+	AutoTLS bool
 	// CertificateExpiries, if it is not nil, returns when each of the node's certificates expires, by whom it is shown to.
 	CertificateExpiries func() map[string]time.Time
 	MaxConnections      int
@@ -521,6 +524,13 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	watching, stop := context.WithCancel(context.Background())
 	go watchMemory(watching, p.engine.Thin, func() { shed(p.engine, p.lifecycleManager.Env.Overdrawn()) })
 	p.onClose(stop)
+	if cfg.TLS == nil && cfg.AutoTLS {
+		placeholder, err := certificate.Placeholder()
+		if err != nil {
+			return err
+		}
+		cfg.TLS = &tls.Config{Certificates: []tls.Certificate{placeholder}}
+	}
 	p.server, err = wire.Start(listener, wire.Config{
 		Engine: p.engine, TLS: cfg.TLS, RequireTLS: cfg.RequireTLS,
 		PacketBytes: shares.packets, LargestPacket: cfg.MemoryBytes / 4, SpareBytes: spareForPackets(cfg.MemoryBytes),

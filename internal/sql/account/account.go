@@ -6,10 +6,12 @@ package account
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/version"
@@ -64,23 +66,27 @@ func Bootstrap(ctx context.Context, cache *system.Cache, password string) error 
 	}
 	if err != nil || state.Accounts.Version > 0 {
 		return err
+	} else if len(password) > maxPasswordBytes {
+		return fmt.Errorf("root's password may have at most %d bytes", maxPasswordBytes)
 	}
-	return change(ctx, cache, maxBytesByAdmins, "", func(_ *system.State, tables editor) error {
-		if Find(tables, Root, "%") == nil { // or else another node has just added it
-			tables.add(newRoot(password))
+	return change(ctx, cache, maxBytesByAdmins, "", func(state *system.State, tables editor) error {
+		if Find(tables, Root, "%") != nil { // another node has just added it
+			return nil
 		}
-		return nil
+		root := newRoot()
+		err := identify(root, &sqlparser.Authentication{Password: password}, defaultPlugin(state))
+		storeID(root, newID())
+		tables.add(root)
+		return err
 	})
 }
 
-func newRoot(password string) *mysql_db.User {
+func newRoot() *mysql_db.User {
 	tables := mysql_db.CreateEmptyMySQLDb()
 	editor := tables.Editor()
 	defer editor.Close()
-	tables.AddSuperUser(editor, Root, "%", password)
-	root := Find(editor, Root, "%")
-	storeDigest(root, password)
-	return root
+	tables.AddSuperUser(editor, Root, "%", "")
+	return Find(editor, Root, "%")
 }
 
 // RootIsOpen reports whether root could log in from another machine without a password.

@@ -50,13 +50,16 @@ func (e *edit) alterUser(a *alteration) error {
 	if err := e.actor.mayAlter(user.User == e.actor.User && user.Host == e.actor.Host); err != nil {
 		return err
 	}
-	stored := attributesOf(user)
-	stored.ID, user.Locked = IdentityOf(user).ID, a.Lock || user.Locked && !a.Unlock
+	storeID(user, IdentityOf(user).ID)
+	user.Locked = a.Lock || user.Locked && !a.Unlock
+	second := attributesOf(user).Second
 	if a.Discard {
-		stored.Second = nil
+		second = nil
 	} else if a.identifies {
-		stored.Second, err = a.changePassword(user, stored.Second)
+		second, err = a.changePassword(user, second, e.plugin)
 	}
+	stored := attributesOf(user)
+	stored.Second = second
 	stored.storeIn(user)
 	return err
 }
@@ -68,12 +71,15 @@ type secondPassword struct {
 }
 
 // changePassword returns the second password that the account is left with, or nil.
-func (a *alteration) changePassword(user *mysql_db.User, second *secondPassword) (*secondPassword, error) {
+func (a *alteration) changePassword(user *mysql_db.User, second *secondPassword, byDefault string) (*secondPassword, error) {
 	before := *user
+	if a.Retain || second != nil { // both passwords must be of one plugin
+		byDefault = native
+	}
 	refuse := func(number int, why string) error {
 		return sqlerr.Code{Number: number, State: "HY000"}.New("Current password can not be retained for user '%s'@'%s' because %s.", user.User, user.Host, why)
 	}
-	switch err := identify(user, a.Authentication); {
+	switch err := identify(user, a.Authentication, byDefault); {
 	case err != nil:
 		return nil, err
 	case !a.Retain && (user.Plugin != before.Plugin || user.AuthString == ""):

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
-	"github.com/dolthub/vitess/go/mysql"
 )
 
 // A digest is SHA-256 of SHA-256 of a password, which is what checks a scramble of caching_sha2_password.
@@ -16,7 +15,7 @@ import (
 // can log in to it in one step, with either plugin, and with neither TLS nor an RSA key. The digest is in the field Identity,
 // which release 0.2.0 keeps, and overwrites whenever it sets a password. See journal/logins.md.
 //
-// An account of caching_sha2_password stores only a slow, salted hash. Its digest is remembered after a login, as in MySQL.
+// An account of caching_sha2_password, which is the default, stores only a slow, salted hash. Its digest is remembered after a login, as in MySQL.
 
 const (
 	digestPrefix = "sha256:"
@@ -39,7 +38,7 @@ func storeDigest(user *mysql_db.User, password string) {
 func storedDigest(user *mysql_db.User) []byte {
 	text, stored := strings.CutPrefix(user.Identity, digestPrefix)
 	digest, err := hex.DecodeString(text)
-	if !stored || err != nil || user.Plugin != string(mysql.MysqlNativePassword) || user.AuthString == "" {
+	if !stored || err != nil || user.Plugin != native || user.AuthString == "" {
 		return nil
 	}
 	return digest
@@ -53,7 +52,7 @@ func NeedsNative(user *mysql_db.User) bool {
 }
 
 func lacksDigest(user *mysql_db.User) bool {
-	return user.Plugin == string(mysql.MysqlNativePassword) && user.AuthString != "" && !strings.HasPrefix(user.Identity, digestPrefix)
+	return user.Plugin == native && user.AuthString != "" && !strings.HasPrefix(user.Identity, digestPrefix)
 }
 
 // AnyNeedsNative reports whether NeedsNative is true of some account.
@@ -84,7 +83,7 @@ func (d *Digests) remember(user *mysql_db.User, password string) {
 
 // of returns nil if the account's digest is not known.
 func (d *Digests) of(user *mysql_db.User) []byte {
-	if d == nil || user.Plugin != string(mysql.CachingSha2Password) {
+	if d == nil || user.Plugin != sha2 {
 		return storedDigest(user)
 	}
 	d.mu.Lock()

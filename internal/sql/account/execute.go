@@ -3,12 +3,9 @@ package account
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base/version"
@@ -44,7 +41,7 @@ func Execute(ctx context.Context, cache *system.Cache, st *parse.Statement, acto
 		if err := state.ClusterVersion().Require(version.Release030, "A lock or a second password on an account"); err != nil && locksOrRetains(ast) {
 			return err
 		}
-		return (&edit{tables, actor, spellings}).apply(ast)
+		return (&edit{tables, actor, spellings, defaultPlugin(state)}).apply(ast)
 	})
 	// These are what a retry gets if the first try was made, so they promise as much as its success would have.
 	if sqlerr.NoSuchAccount.Is(err) || sqlerr.NoSuchGrant.Is(err) {
@@ -58,6 +55,7 @@ type edit struct {
 	tables    editor
 	actor     Actor
 	spellings []string // of the table that a GRANT names, if it exists
+	plugin    string   // for a password that is given with none
 }
 
 func (e *edit) apply(ast sqlparser.Statement) error {
@@ -150,7 +148,7 @@ func (e *edit) createUsers(ast *sqlparser.CreateUser) (err error) {
 		}
 		name := ast.Users[i].AccountName
 		isNew := Find(e.tables, name.Name, hostOf(name)) == nil
-		if err = cmp.Or(identify(user, ast.Users[i].Auth1), setAttribute(user, ast.Attribute)); err == nil {
+		if err = cmp.Or(identify(user, ast.Users[i].Auth1, e.plugin), setAttribute(user, ast.Attribute)); err == nil {
 			err = e.create(name, user, ast.IfNotExists)
 		}
 		if err == nil && isNew {
@@ -163,28 +161,9 @@ func (e *edit) createUsers(ast *sqlparser.CreateUser) (err error) {
 func (e *edit) createRoles(ast *sqlparser.CreateRole) (err error) {
 	for i := 0; i < len(ast.Roles) && err == nil; i++ {
 		role := &mysql_db.User{Locked: true, IsRole: true}
-		if err = identify(role, nil); err == nil {
+		if err = identify(role, nil, e.plugin); err == nil {
 			err = e.create(ast.Roles[i], role, ast.IfNotExists)
 		}
-	}
-	return err
-}
-
-// identify sets how an account logs in. With no clause, it has no password. If no plugin is named, caching_sha2_password is kept.
-func identify(user *mysql_db.User, auth *sqlparser.Authentication) (err error) {
-	auth = cmp.Or(auth, new(sqlparser.Authentication))
-	if user.Plugin != string(mysql.CachingSha2Password) { // an earlier release stored any name
-		user.Plugin = string(mysql_db.DefaultAuthMethod)
-	}
-	user.Plugin, user.Identity, user.PasswordLastChanged = cmp.Or(auth.Plugin, user.Plugin), auth.Identity, time.Now().UTC()
-	switch {
-	case auth.Password == "":
-		user.AuthString = auth.Identity
-	case user.Plugin == string(mysql.CachingSha2Password):
-		user.AuthString, err = plan.NewCachingSha2PasswordAuthentication(auth.Password).AuthString()
-	default:
-		user.AuthString, err = plan.AuthenticationMysqlNativePassword(auth.Password).AuthString()
-		storeDigest(user, auth.Password)
 	}
 	return err
 }

@@ -27,7 +27,9 @@ type attributes struct {
 	// Pins has, for each grant on a table, the spellings that it covers beside its own. See Held.
 	Pins          map[string][]string `json:"pins,omitempty"`
 	ReadsReplicas bool                `json:"readsReplicas,omitempty"`
-	Second        *secondPassword     `json:"secondPassword,omitempty"`
+	// ChoseNative means that a statement named mysql_native_password, so that a new password keeps to that plugin.
+	ChoseNative bool            `json:"choseNative,omitempty"`
+	Second      *secondPassword `json:"secondPassword,omitempty"`
 }
 
 func attributesOf(user *mysql_db.User) (stored attributes) {

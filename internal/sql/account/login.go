@@ -28,7 +28,10 @@ type Login struct {
 // The account may be locked.
 func Prove(tables *Tables, login Login) *mysql_db.User {
 	user := Match(tables, login.User, login.Host)
-	if user == nil || user.Locked && user.AuthString == "" || !login.secureEnoughFor(user) { // so a stranger cannot find the names of roles
+	if user == nil {
+		login.hasPasswordOf(Decoy(tables, login.User)) // which takes as long as a real check
+		return nil
+	} else if user.Locked && user.AuthString == "" || !login.secureEnoughFor(user) { // so a stranger cannot find the names of roles
 		return nil
 	} else if login.hasPasswordOf(user) {
 		return user

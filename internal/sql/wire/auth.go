@@ -21,11 +21,11 @@ import (
 
 // A client proves that it has a password in up to three steps, and package account judges each:
 //
-//  1. It sends a scramble, by a plugin of its choice. That is enough for most accounts: see account.NeedsNative.
+//  1. It sends a scramble, by a plugin of its choice. That is enough if the node knows the account's digest.
 //  2. It is asked for a scramble by another plugin. Clients allow only one such switch.
 //  3. For an account of caching_sha2_password, it is asked for the password itself, inside TLS or under an RSA key.
 //
-// A stranger is asked the same for a name that has no account as for any account of mysql_native_password.
+// For a name that has no account, a stranger is asked the same as for an account: see account.Decoy.
 
 const (
 	native, sha2 = mysql.MysqlNativePassword, mysql.CachingSha2Password
@@ -92,7 +92,7 @@ func (p *proof) demand() (err error) {
 	} else if p.tryScramble() {
 		return nil
 	}
-	named := cmp.Or(account.Match(p.grants, p.login.User, p.login.Host), &mysql_db.User{})
+	named := cmp.Or(account.Match(p.grants, p.login.User, p.login.Host), account.Decoy(p.grants, p.login.User))
 	if next := p.nextPlugin(named); next != "" {
 		p.plugin, p.salt = next, p.client.salt
 		p.client.endPacket(appendTerminated(appendTerminated(append(p.client.beginPacket(), mysql.AuthSwitchRequestPacket), next), p.salt))

@@ -12,6 +12,7 @@ import (
 
 const (
 	sha2         = "caching_sha2_password"
+	byNative     = "identified with mysql_native_password by"
 	byNativeHash = "identified with mysql_native_password as '*7B9EBEED26AA52ED10C0F549FA863F13C39E0209'" // of 'p'
 )
 
@@ -42,9 +43,24 @@ func (r *rig) expectOffer(want, user, password string) {
 	}
 }
 
-func TestANewAccountTakesEitherPluginInOneStep(t *testing.T) {
+// expectDecoys checks that a name with no account is always treated alike: as a salted account is, or as a native one.
+func (r *rig) expectDecoys(asNative string) {
+	r.t.Helper()
+	seen := map[string]bool{}
+	for i := 0; i < 40 && len(seen) < 2; i++ {
+		name := fmt.Sprint("nobody", i)
+		got := r.offerSHA2(name, "p")
+		r.expectOffer(got, name, "q")
+		seen[got] = true
+	}
+	if !seen[asNative] || !seen["asks for the password"] {
+		r.t.Errorf("to names with no account, the server does this: %v", seen)
+	}
+}
+
+func TestANativeAccountTakesEitherPluginInOneStep(t *testing.T) {
 	r := newRig(t, wire.Config{})
-	root := r.dial("root@/").must("create user u identified by 'p'")
+	root := r.dial("root@/").must("create user u " + byNative + " 'p'")
 	r.expectOffer("admits", "root", "")
 	r.expectOffer("admits", "u", "p")
 	s := r.greet(false)
@@ -53,7 +69,7 @@ func TestANewAccountTakesEitherPluginInOneStep(t *testing.T) {
 	}
 	r.expectOffer("denies", "root", "p")
 	r.expectOffer("denies", "u", "")
-	r.expectOffer("denies", "nobody", "p")
+	r.expectDecoys("denies")
 	root.must("alter user u identified by 'q'")
 	r.expectOffer("denies", "u", "p")
 	r.expectOffer("admits", "u", "q")
@@ -61,22 +77,24 @@ func TestANewAccountTakesEitherPluginInOneStep(t *testing.T) {
 
 func TestAnAccountThatHasOnlyANativeHashIsAskedForThatPlugin(t *testing.T) {
 	r := newRig(t, wire.Config{})
-	r.dial("root@/").must("create user old identified by 'earlier'", "alter user old "+byNativeHash, "create user new identified by 'p'")
+	r.dial("root@/").must("create user old identified by 'earlier'", "alter user old "+byNativeHash, "create user new "+byNative+" 'p'")
 	r.dial("old:p@/").expect("(old@%)", "select current_user()")
 	if _, err := r.tryDial("old:earlier@/"); outcome(err) != "error 1045" {
 		t.Errorf("its earlier password: %v", err)
 	}
 	r.expectOffer("admits", "new", "p")
-	for _, user := range []string{"old", "new", "nobody"} { // a stranger cannot tell them apart
+	for _, user := range []string{"old", "new"} { // a stranger cannot tell them apart
 		r.expectOffer("switches", user, "wrong")
 		r.expectOffer("denies", user, "")
 	}
+	r.expectOffer("denies", "nobody", "")
+	r.expectDecoys("switches")
 }
 
 func TestASlowHashIsCheckedUnderAnRSAKeyAndThenRemembered(t *testing.T) {
 	r := newRig(t, wire.Config{})
 	const password = "longer than the salt's twenty bytes"
-	root := r.dial("root@/").must("create user u identified with " + sha2 + ` by "` + password + `"`)
+	root := r.dial("root@/").must(`create user u identified by "` + password + `"`)
 	r.expectOffer("asks for the password", "u", password)
 	if _, err := r.tryDial("u:wrong@/"); outcome(err) != "error 1045" {
 		t.Errorf("a wrong password: %v", err)
@@ -97,7 +115,7 @@ func TestASlowHashIsCheckedUnderAnRSAKeyAndThenRemembered(t *testing.T) {
 
 func TestChangeUserKeepsToTheClientsPluginIfItCan(t *testing.T) {
 	r := newRig(t, wire.Config{})
-	r.dial("root@/").must("create user new identified by 'p'", "create user old "+byNativeHash, "create user slow identified with "+sha2+" by 'p'")
+	r.dial("root@/").must("create user new "+byNative+" 'p'", "create user old "+byNativeHash, "create user slow identified with "+sha2+" by 'p'")
 	r.dial("slow:p@/")
 	for user, plugin := range map[string]string{"new": sha2, "slow": sha2, "old": "mysql_native_password"} {
 		c := r.dialRaw()
@@ -119,7 +137,7 @@ func TestChangeUserKeepsToTheClientsPluginIfItCan(t *testing.T) {
 // In COM_CHANGE_USER, MariaDB's library answers a switch to this plugin with the salt that it had before.
 func TestChangeUserTakesAScrambleOfTheGreetingsSalt(t *testing.T) {
 	r := newRig(t, wire.Config{})
-	r.dial("root@/").must("create user u identified by 'p'")
+	r.dial("root@/").must("create user u " + byNative + " 'p'")
 	s := r.greet(false)
 	s.answer("root", "", sha2)
 	for _, try := range []struct {

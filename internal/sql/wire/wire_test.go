@@ -176,12 +176,15 @@ func TestRoutinesAmongOtherStatements(t *testing.T) {
 
 func TestChangeUser(t *testing.T) {
 	r, root := withTable(t, wire.Config{})
-	root.must("create user u identified by 'p'", "grant select on d.* to u")
+	root.must("create user u "+byNative+" 'p'", "grant select on d.* to u")
 	change := func(user, password, database string) (*rawClient, []byte) {
 		c := r.dialRaw()
 		reply := c.command("\x11" + user + "\x00\x00" + database + "\x00")
 		if salt, asked := bytes.CutPrefix(reply, []byte("\xfemysql_native_password\x00")); asked {
 			c.write(2, vitess.ScrambleMysqlNativePassword(salt[:20], []byte(password)))
+			reply = c.read()
+		} else if bytes.HasPrefix(reply, []byte("\xfe"+sha2)) { // for a name with no account
+			c.write(2, nil)
 			reply = c.read()
 		}
 		return c, reply

@@ -7,7 +7,7 @@ import java.util.*;
 public class WithJDBC {
     public static void main(String[] args) throws SQLException {
         for (String options : List.of("", "useServerPrepStmts=true", "rewriteBatchedStatements=true")) {
-            String url = "jdbc:mariadb://" + args[0] + ":" + args[1] + "/" + args[4] + "?" + options;
+            String url = "jdbc:mariadb://" + args[0] + ":" + args[1] + "/" + args[4] + "?allowPublicKeyRetrieval=true&" + options;
             try (Connection db = DriverManager.getConnection(url, args[2], args[3]); Statement s = db.createStatement()) {
                 s.execute("CREATE TABLE owners (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(40) NOT NULL UNIQUE)");
                 s.execute("CREATE TABLE photos (id BIGINT AUTO_INCREMENT PRIMARY KEY, owner INT, price DECIMAL(10,2), taken DATETIME(6),"

@@ -4,7 +4,7 @@ const assert = require('node:assert/strict');
 const { test, after } = require('node:test');
 
 const [host, port, user, password, database] = process.argv.slice(2);
-const knex = require('knex')({ client: 'mysql2', connection: { host, port, user, password, database } });
+const knex = require('knex')({ client: 'mysql2', connection: { host, port, user, password, database, allowPublicKeyRetrieval: true } });
 after(() => knex.destroy());
 
 const migrations = {

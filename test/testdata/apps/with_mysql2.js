@@ -5,7 +5,7 @@ const { test } = require('node:test');
 const mysql = require('mysql2/promise');
 
 const [host, port, user, password, database] = process.argv.slice(2);
-const login = { host, port, user, password, database, timezone: 'Z' };
+const login = { host, port, user, password, database, timezone: 'Z', allowPublicKeyRetrieval: true };
 
 async function connect(t, options) {
   const db = await mysql.createConnection({ ...login, ...options });

@@ -4,7 +4,7 @@ const { test, after } = require('node:test');
 const { Sequelize, DataTypes, ForeignKeyConstraintError, UniqueConstraintError } = require('sequelize');
 
 const [host, port, username, password, database] = process.argv.slice(2);
-const db = new Sequelize({ dialect: 'mysql', host, port, username, password, database, logging: false });
+const db = new Sequelize({ dialect: 'mysql', host, port, username, password, database, logging: false, dialectOptions: { allowPublicKeyRetrieval: true } });
 const schema = db.getQueryInterface();
 after(() => db.close());
 
