@@ -33,6 +33,8 @@ type witnessing struct{}
 type fitness struct {
 	lostStoreAt   atomic.Pointer[time.Time] // when the store last worked for another node and not for this one
 	strandedSince atomic.Pointer[time.Time] // it has been unable to reach the system database's owner
+	lackedEtcdAt  atomic.Pointer[time.Time] // when it was last out of touch with etcd
+	sawBeaconAt   atomic.Pointer[time.Time] // when it last found the beacon of a node that it did not hear
 	standsAside   atomic.Bool               // that has lasted for strandedAfter
 }
 
@@ -50,6 +52,9 @@ func (c *Cluster) judgeSelf(cutOff bool) {
 		c.job(witnessing{}, c.cfg.FailureTimeout/2, c.compareAccess)
 	} else {
 		c.fitness.lostStoreAt.Store(nil)
+	}
+	if !c.Directory.Current() {
+		c.fitness.lackedEtcdAt.Store(new(time.Now()))
 	}
 	if c.stranded() {
 		c.fitness.strandedSince.CompareAndSwap(nil, new(time.Now()))

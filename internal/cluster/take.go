@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -41,9 +42,20 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	if c.fitness.standsAside.Load() && id != base.SystemDatabase { // which it may have to take from a silent owner
 		return nil, elsewhere(id, c.Directory.Assignment(base.SystemDatabase).Owner)
 	}
-	t := &opening{Inquiry: c.arbiter.Inquire(id), c: c, id: id, old: c.Directory.Assignment(id)}
+	ctx, drop := context.WithCancelCause(ctx)
+	defer drop(nil)
+	t := &opening{Inquiry: c.arbiter.Inquire(id), c: c, id: id, old: c.Directory.Assignment(id), drop: drop}
 	t.InCluster, t.AskPeers = true, t.askPeers
 	defer t.End()
+	opened, err := t.open(ctx)
+	if dropped, ok := errors.AsType[*base.Elsewhere](context.Cause(ctx)); ok && err != nil {
+		return nil, dropped
+	}
+	return opened, err
+}
+
+func (t *opening) open(ctx context.Context) (*db.DB, error) {
+	c, id := t.c, t.id
 	last, err := t.begin(ctx)
 	if err != nil {
 		return nil, err
@@ -63,6 +75,9 @@ type opening struct {
 	old      placement.Assignment // what the directory is expected to say
 	invited  bool                 // by a move or a rescue
 	assigned bool                 // the directory has been told, or could not be
+
+	drop      context.CancelCauseFunc // ends the attempt
+	droppable sync.Once
 }
 
 // begin settles what it can with the cluster alone, before the store is asked or a standby is given up.
@@ -109,6 +124,9 @@ func (t *opening) judgeBeforePromoting(ctx context.Context) error {
 func (t *opening) guard(ctx context.Context, claim db.Claim) error {
 	err := t.Guard(ctx, claim)
 	if err == nil {
+		if in := t.Incumbent; in != nil && in.Revocable() {
+			t.droppable.Do(func() { go t.dropIfCutOff(ctx, in.Peer) })
+		}
 		return t.assign(ctx)
 	}
 	if in := t.Incumbent; in != nil && in.Holds == failover.Yes {
@@ -116,6 +134,16 @@ func (t *opening) guard(ctx context.Context, claim db.Claim) error {
 		t.c.assign(ctx, t.id, t.old, in.Peer)
 	}
 	return err
+}
+
+// dropIfCutOff watches a takeover until it ends. See failover.Findings.Revocable.
+func (t *opening) dropIfCutOff(ctx context.Context, peer rpc.ID) {
+	for clock.Sleep(ctx, t.c.cfg.FailureTimeout/4) == nil {
+		if t.c.standingOf(ctx, peer).Revokes() {
+			t.c.log.Warn("dropping a takeover, since it may be this node that is cut off", "db", t.id, "from", peer)
+			t.drop(elsewhere(t.id, peer))
+		}
+	}
 }
 
 // assign enters this node in the directory, once. That settles a tie, if etcd is there.
@@ -145,9 +173,11 @@ func (t *opening) askPeers(ctx context.Context, step failover.Step, in *failover
 	case failover.AskHolds:
 		in.Holds = failover.AnswerOf(askHolds.Call(ctx, t.c.Peers, in.Peer, t.id))
 	case failover.PollWitnesses:
-		in.Witnessed = t.c.pollWitnesses(ctx, in.Peer)
+		poll := t.c.pollWitnesses(ctx, in.Peer)
+		in.Witnessed, in.Outsider = poll.Result(), poll.Outsider
 	case failover.AskStore:
 		in.Deserted = failover.AnswerOf(t.c.noBeacon(ctx))
+		in.Standing = t.c.standingOf(ctx, in.Peer)
 	default:
 		panic(fmt.Sprintf("cluster: cannot %v", step))
 	}
@@ -167,14 +197,14 @@ func (c *Cluster) assign(ctx context.Context, id base.DatabaseID, old placement.
 
 func (c *Cluster) standingOf(ctx context.Context, id rpc.ID) failover.Standing {
 	health, _ := c.Peers.Check(ctx, id)
-	bystanders := c.sample(directory.MaxNodes, id)
+	poll, bystanders := c.newPoll(id)
 	if health.Down() && !c.Directory.Current() {
 		c.job(timingSilence(id), 0, func(ctx context.Context) { c.timeSilence(ctx, id) })
 	}
 	_, member := c.Directory.Member(id)
 	return failover.Standing{
 		Health: health, DownFor: c.Peers.DownFor(id), Expelled: !member && c.Directory.Current(), TooOld: c.tooOld(id),
-		Bystanders: len(bystanders), NoEtcd: !c.Directory.Current(),
+		Bystanders: bystanders, NoEtcd: !c.Directory.Current(), Returning: c.returning(), OtherZone: poll.OtherZone, ThirdZone: poll.ThirdZone,
 	}
 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
@@ -42,23 +45,48 @@ func (c *Cluster) witnessPeer(ctx context.Context, caller, suspect rpc.ID) (bool
 	return !health.Down(), nil
 }
 
+// newPoll chooses witnesses at random. A suspect that is no member is taken to be in this node's zone.
+func (c *Cluster) newPoll(suspect rpc.ID) (_ *failover.Poll, bystanders int) {
+	var members []failover.Witness
+	suspectsZone := c.cfg.Self.Zone
+	c.Directory.Read(func(v *placement.View) {
+		for id, n := range v.Nodes {
+			if id == suspect {
+				suspectsZone = n.Zone
+			} else if id != c.self {
+				members = append(members, failover.Witness{ID: id, Zone: n.Zone})
+			}
+		}
+	})
+	return failover.NewPoll(c.cfg.Self.Zone, suspectsZone, members), len(members)
+}
+
 // pollWitnesses is failover.PollWitnesses. It returns as soon as enough of a few members have found a node down.
-func (c *Cluster) pollWitnesses(ctx context.Context, suspect rpc.ID) failover.Answer {
+func (c *Cluster) pollWitnesses(ctx context.Context, suspect rpc.ID) *failover.Poll {
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.FailureTimeout)
 	defer cancel()
-	witnesses := c.sample(failover.MaxWitnesses, suspect)
-	answers := make(chan failover.Answer, len(witnesses))
-	for _, witness := range witnesses {
-		go func() { answers <- failover.AnswerOf(askWitness.Call(ctx, c.Peers, witness, suspect)) }()
+	type reply struct {
+		from   failover.Witness
+		answer failover.Answer
 	}
-	poll := failover.Poll{Asked: len(witnesses)}
-	for range witnesses {
-		poll.Add(<-answers)
-		if poll.Result() == failover.Yes {
-			break
-		}
+	poll, _ := c.newPoll(suspect)
+	replies := make(chan reply, len(poll.Witnesses))
+	for _, w := range poll.Witnesses {
+		go func() { replies <- reply{w, failover.AnswerOf(askWitness.Call(ctx, c.Peers, w.ID, suspect))} }()
 	}
-	return poll.Result()
+	for !poll.Done() {
+		r := <-replies
+		poll.Add(r.from, r.answer)
+	}
+	return poll
+}
+
+// returning is failover.Standing.Returning.
+func (c *Cluster) returning() bool {
+	lately := func(at *time.Time) bool {
+		return at != nil && time.Since(*at) < failureTimeoutsToRecover*c.cfg.FailureTimeout
+	}
+	return c.Peers.Health(c.self) == rpc.CutOff || lately(c.fitness.sawBeaconAt.Load()) || c.Directory.Current() && lately(c.fitness.lackedEtcdAt.Load())
 }
 
 // beaconLoop writes the beacons, on the node that has the system database or would take it.
@@ -84,7 +112,9 @@ func (c *Cluster) worksWithoutSomeNode(ctx context.Context) bool {
 	}
 	for _, id := range c.sample(directory.MaxNodes, "") {
 		if mayRun(id) && c.Peers.Health(id).Down() {
-			return c.pollWitnesses(ctx, id) == failover.Yes
+			// Nodes that are cut off together must light no beacon, which would take the name of the working cluster's.
+			poll := c.pollWitnesses(ctx, id)
+			return poll.Result() == failover.Yes && (poll.Outsider || !c.returning() && !(poll.OtherZone && poll.ThirdZone))
 		}
 	}
 	return false
@@ -99,19 +129,28 @@ func (c *Cluster) showBeacon(ctx context.Context, name string) {
 	}
 }
 
-// noBeacon is failover.AskStore. The beacon of a node that this one hears says nothing of those that it does not.
+// noBeacon is failover.AskStore. The beacon of a node that this one hears says nothing of those that it does not,
+// unless this one is returning: the writer may then be merely the first node that it hears again.
 func (c *Cluster) noBeacon(ctx context.Context) (bool, error) {
+	var lit atomic.Bool
+	var looks errgroup.Group
 	now := c.env.Store.Clock().Wall()
 	for at := now.Truncate(beaconEvery); now.Sub(at) < beaconLife; at = at.Add(-beaconEvery) {
-		writer, err := c.env.Store.Peek(ctx, objstore.BeaconName(at), objstore.Range{}, nil)
-		if errors.Is(err, objstore.ErrNotFound) || rpc.ID(writer) == c.self {
-			continue
-		} else if err != nil {
-			return false, err
-		}
-		if health, _ := c.Peers.Check(ctx, rpc.ID(writer)); health.Down() {
-			return false, nil
-		}
+		name := objstore.BeaconName(at)
+		looks.Go(func() error {
+			writer, err := c.env.Store.Peek(ctx, name, objstore.Range{}, nil)
+			if errors.Is(err, objstore.ErrNotFound) || rpc.ID(writer) == c.self {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if health, _ := c.Peers.Check(ctx, rpc.ID(writer)); health.Down() {
+				c.fitness.sawBeaconAt.Store(new(time.Now()))
+			}
+			lit.CompareAndSwap(false, c.returning())
+			return nil
+		})
 	}
-	return true, nil
+	err := looks.Wait()
+	return !lit.Load(), err
 }

@@ -27,7 +27,8 @@ const (
 	AskHolds
 	// PollWitnesses asks up to MaxWitnesses bystanders whether they find the peer down. See Poll.
 	PollWitnesses
-	// AskStore asks whether the store lacks any sign that the cluster is at work without this node.
+	// AskStore asks whether the store lacks any sign that the cluster is at work without this node. It then
+	// repeats CheckHealth, since a link that has been mended meanwhile takes that sign away too.
 	AskStore
 	// AskServes asks a node whether it is claiming the database, or can prove that it holds the lease.
 	AskServes
@@ -47,38 +48,6 @@ func (s Step) String() string {
 		"take", "defer", "abstain", "find the newest claim", "check its health", "ask if it holds the database", "poll witnesses", "ask the store",
 		"ask if it serves the database", "confirm our system database", "ask if it serves the system database", "back off",
 	}[s]
-}
-
-// MaxWitnesses is how many bystanders are asked about a silent peer.
-const MaxWitnesses = 5
-
-// Majority reports whether enough of the witnesses that were asked find a peer down. The node
-// that asks counts for that and the peer against, so neither half of an even split prevails.
-func Majority(agreed, asked int) bool { return 2*(agreed+1) > asked+2 }
-
-// Poll counts the answers of witnesses.
-type Poll struct {
-	Asked             int
-	agreed, disagreed int
-}
-
-// Add counts one answer.
-func (p *Poll) Add(a Answer) {
-	if a == Yes {
-		p.agreed++
-	} else if a == No {
-		p.disagreed++
-	}
-}
-
-// Result is NoAnswer if too few have answered, and none of them has disagreed.
-func (p Poll) Result() Answer {
-	if Majority(p.agreed, p.Asked) {
-		return Yes
-	} else if p.disagreed > 0 {
-		return No
-	}
-	return NoAnswer
 }
 
 // Next returns what to do now. It first forgets findings that are too old to act on.
@@ -127,11 +96,34 @@ func (a *Attempt) judgePeer(in *Incumbent) Step {
 		return PollWitnesses
 	case in.Witnessed != Yes:
 		return Defer
-	case standing.Health == rpc.Silent && standing.Bystanders > MaxWitnesses:
+	case in.hearsay():
+		return a.judgeHearsay(in)
+	}
+	return a.takeAsWitnessed(in)
+}
+
+func (a *Attempt) takeAsWitnessed(in *Incumbent) Step {
+	if in.Standing.Health == rpc.Silent && in.Standing.sampled() {
 		// The witnesses were only a sample, so the other side of a split may find its own.
 		return a.takeAfterPause(in)
 	}
 	return Take
+}
+
+// judgeHearsay is for a peer that only witnesses in this node's own zone find down. To defer costs little
+// if the peer is dead: a witness in another zone will soon agree, or etcd will expel the peer.
+func (a *Attempt) judgeHearsay(in *Incumbent) Step {
+	standing := in.Standing
+	switch step := a.takeAsWitnessed(in); {
+	case standing.Returning && !standing.NoEtcd:
+		return Defer // until it has listened afresh
+	case standing.OtherZone && standing.ThirdZone && !(standing.NoEtcd && standing.DownFor >= witnessPatience):
+		return Defer
+	case step == Take && standing.NoEtcd: // no beacon is lit about a node that is a member
+		return takeIfDeserted(in)
+	default:
+		return step
+	}
 }
 
 // judgeUnwitnessed is for a peer that is down, when only the store can say whether it is this node that is cut off.
@@ -141,12 +133,19 @@ func (a *Attempt) judgeUnwitnessed(in *Incumbent) Step {
 		return Defer
 	case a.takeAfterPause(in) == BackOff:
 		return BackOff
-	case in.Deserted == Unasked:
-		return AskStore
-	case in.Deserted != Yes:
-		return Defer
 	}
-	return Take
+	return takeIfDeserted(in)
+}
+
+// takeIfDeserted takes a database unless the store shows that the cluster is at work without this node.
+func takeIfDeserted(in *Incumbent) Step {
+	switch in.Deserted {
+	case Unasked:
+		return AskStore
+	case Yes:
+		return Take
+	}
+	return Defer
 }
 
 // tookBackUnheard reports whether the peer has claimed the database back from this node within its present

@@ -4,13 +4,15 @@
 //
 // Safety depends on none of this, since the store fences the loser of any race. A
 // wrong verdict costs a takeover, and two nodes that keep reaching wrong verdicts
-// duel. Three rules keep that rare:
+// duel. Four rules keep that rare:
 //
 //  1. A verdict is about one claim. The caller shows SeeClaim every claim that its own
 //     would replace, so it never replaces a successor that it has not asked.
 //  2. Facts expire, so a node that wakes from a pause looks again.
 //  3. That this node cannot hear the incumbent is not enough, as the fault may be its own.
 //     In a cluster it needs witnesses. If there are none, it asks the store, and waits longer for each sign of a duel.
+//  4. Witnesses may share its fault, as the nodes of a zone that is cut off do. So one of them must be
+//     in another zone, or else the node needs better evidence: see judgeHearsay.
 package failover
 
 import (
@@ -85,6 +87,7 @@ type Findings struct {
 	Standing  Standing // from CheckHealth
 	Holds     Answer   // from AskHolds
 	Witnessed Answer   // from PollWitnesses
+	Outsider  bool     // likewise: a witness in another zone than this node's has agreed
 	Deserted  Answer   // from AskStore
 
 	Serves       Answer // from AskServes
@@ -111,7 +114,27 @@ type Standing struct {
 	Bystanders int
 	// NoEtcd means that this node is not in touch with etcd.
 	NoEtcd bool
+	// Returning means that this node is cut off from the store, or was lately cut off from the store, etcd or a working cluster.
+	// Its links to the peers may then be down still, or its heartbeats may have yet to resume.
+	Returning bool
+	// OtherZone means that the peer is not in this node's zone, and ThirdZone that some member is in neither of theirs.
+	OtherZone, ThirdZone bool
 }
+
+// sampled reports whether there are too many bystanders to ask them all.
+func (s Standing) sampled() bool { return s.Bystanders > MaxWitnesses }
+
+// hearsay reports whether the peer is down only by the word of witnesses who may be cut off along with this node.
+func (f Findings) hearsay() bool {
+	return f.Witnessed == Yes && !f.Outsider && (f.Standing.OtherZone || f.Standing.sampled())
+}
+
+// Revocable reports whether a verdict of Take on these findings must be dropped if Revokes says so, even in the middle of the takeover.
+// A node learns only after a few seconds that it has lost etcd, and its claim could wait out the whole outage, and then land.
+func (f Findings) Revocable() bool { return f.hearsay() && !f.Standing.NoEtcd }
+
+// Revokes reports whether the peer's present standing shows that it may have been this node that was cut off.
+func (s Standing) Revokes() bool { return s.Returning && !s.Expelled }
 
 // alone reports whether this node knows of no witness, and has no etcd.
 func (s Standing) alone() bool { return s.Bystanders == 0 && s.NoEtcd }

@@ -41,6 +41,7 @@ func TestSimulation(t *testing.T) {
 		}
 		w := newWorld(random, size, inCluster)
 		w.ownersWrite = seed%2 == 1
+		w.divide(int(seed / 2 % 4))
 		w.spawn(nil, w.injure)
 		w.runFor(faultsFor)
 		w.heal()
@@ -208,7 +209,11 @@ func (w *world) takeOver(p *process, db int) bool {
 			return false
 		}
 	}
-	for number := w.listed(p, db); ; number++ {
+	number := len(w.manifests[db]) - 1 // a standby has that manifest, and so goes straight to its claim
+	if !n.isStandby {
+		number = w.listed(p, db)
+	}
+	for ; ; number++ {
 		previous := w.manifests[db][number]
 		a.SeeClaim(previous.Claim)
 		if !w.judge(p, db, a) {
@@ -216,7 +221,11 @@ func (w *world) takeOver(p *process, db int) bool {
 		}
 		w.checkReplacement(n, db, previous)
 		n.tenures[db] = claiming
+		heldUp := w.now < n.noStoreUntil // or else the claim lands before it can be dropped
 		w.roundTrip(p)
+		if in := a.Incumbent; heldUp && in != nil && in.Revocable() && w.look(n, w.named(in.Name())).Revokes() {
+			return false
+		}
 		if number == len(w.manifests[db])-1 {
 			break
 		}
@@ -243,9 +252,10 @@ func (w *world) judge(p *process, db int, a *Attempt) bool {
 		case AskHolds:
 			in.Holds = w.ask(p, other, func() bool { return other.tenures[db] != closed })
 		case PollWitnesses:
-			in.Witnessed = w.poll(p, other)
+			in.Witnessed, in.Outsider = w.poll(p, other)
 		case AskStore:
 			in.Deserted = w.askStore(p)
+			in.Standing = w.look(n, other)
 		case AskServes:
 			in.Serves = w.ask(p, other, func() bool { return w.serves(other, db) })
 		case ConfirmSystem:

@@ -21,6 +21,7 @@ const (
 	askLimit       = 2 * time.Second
 	leaseWait      = 2200 * time.Millisecond
 	etcdLease      = 3 * time.Second
+	recovery       = 5 * failureTimeout
 )
 
 // world is what an Attempt can see of nodes, a network, etcd and a store. Its
@@ -59,16 +60,18 @@ const (
 )
 
 type node struct {
-	name                     string
-	dead                     bool
-	pausedUntil, noEtcdUntil clock.Instant
-	inEtcdAt                 clock.Instant           // when it last renewed its membership
-	troubledAt               clock.Instant           // when somebody last could not hear it
-	heardAt                  map[*node]clock.Instant // when it last could hear each of the others
-	systemAt                 clock.Instant           // when it last had the system database
-	tenures                  [databases]tenure
-	epochs                   [databases]base.Epoch
-	retakes                  Retakes
+	name, zone                string
+	dead, isStandby           bool
+	pausedUntil, noEtcdUntil  clock.Instant
+	noStoreFrom, noStoreUntil clock.Instant
+	view                      []*node                 // the members as it last saw them, if a test has set them for its time without etcd
+	inEtcdAt                  clock.Instant           // when it last renewed its membership
+	troubledAt                clock.Instant           // when somebody last could not hear it
+	heardAt                   map[*node]clock.Instant // when it last could hear each of the others
+	systemAt                  clock.Instant           // when it last had the system database
+	tenures                   [databases]tenure
+	epochs                    [databases]base.Epoch
+	retakes                   Retakes
 }
 
 type process struct {
@@ -150,7 +153,7 @@ func (w *world) advance(to clock.Instant) {
 		if w.runs(n) && w.now >= n.noEtcdUntil {
 			n.inEtcdAt = to
 		}
-		if len(w.nodes) == 2 { // only then does it matter
+		if len(w.nodes) == 2 || n.view != nil { // only then does it matter
 			for _, other := range w.nodes {
 				if w.runs(n) && w.hears(n, other) {
 					n.heardAt[other] = to
@@ -220,44 +223,90 @@ func (w *world) ask(p *process, other *node, answer func() bool) Answer {
 }
 
 func (w *world) standing(p *process, other *node) Standing {
-	s := Standing{Health: rpc.Alive, Bystanders: len(w.bystanders(p.node, other))}
-	s.NoEtcd = w.now < p.node.noEtcdUntil
-	s.Expelled = !s.NoEtcd && !w.isMember(other)
-	if !w.hears(p.node, other) {
-		s.Health, s.DownFor = rpc.Silent, w.now.Sub(p.node.heardAt[other])
+	s := w.look(p.node, other)
+	p.sleep(w.between(0, failureTimeout))
+	return s
+}
+
+func (w *world) look(n, other *node) Standing {
+	s := Standing{Health: rpc.Alive, Bystanders: len(w.bystanders(n, other))}
+	poll := w.newPoll(n, other)
+	s.OtherZone, s.ThirdZone = poll.OtherZone, poll.ThirdZone
+	s.NoEtcd, s.Returning, s.Expelled = w.lacksEtcd(n), w.isReturning(n), w.seesExpelled(n, other)
+	if !w.hears(n, other) {
+		s.Health, s.DownFor = rpc.Silent, w.now.Sub(n.heardAt[other])
 		if other.dead && w.random.IntN(2) == 0 {
 			s.Health = rpc.Gone
 		}
 	}
-	p.sleep(w.between(0, failureTimeout))
 	return s
+}
+
+// lacksEtcd lags behind the truth for a node whose whole zone is cut off.
+func (w *world) lacksEtcd(n *node) bool {
+	return w.now < n.noEtcdUntil && (n.view == nil || !w.isMember(n))
+}
+
+func (w *world) isReturning(n *node) bool {
+	regainedEtcd := n.noEtcdUntil > 0 && n.noEtcdUntil <= w.now && w.now < n.noEtcdUntil.Add(recovery)
+	return regainedEtcd || n.noStoreUntil > 0 && n.noStoreFrom.Add(failureTimeout) < w.now && w.now < n.noStoreUntil.Add(recovery)
+}
+
+func (w *world) seesExpelled(n, other *node) bool {
+	return w.now >= n.noEtcdUntil && !w.isMember(other)
 }
 
 func (w *world) isMember(n *node) bool { return w.now.Sub(n.inEtcdAt) < etcdLease }
 
 func (w *world) bystanders(n, suspect *node) []*node {
+	if n.view != nil && w.now < n.noEtcdUntil {
+		return slices.DeleteFunc(slices.Clone(n.view), func(m *node) bool { return m == n || m == suspect })
+	}
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(m *node) bool { return m == n || m == suspect || !w.isMember(m) })
 }
 
-func (w *world) poll(p *process, suspect *node) Answer {
-	witnesses := w.bystanders(p.node, suspect)
-	w.random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	witnesses = witnesses[:min(len(witnesses), MaxWitnesses)]
-	poll := Poll{Asked: len(witnesses)}
-	for _, witness := range witnesses {
-		if w.hears(p.node, witness) {
-			poll.Add(AnswerOf(!w.hears(witness, suspect), nil))
+func (w *world) newPoll(n, suspect *node, order ...func([]*node)) *Poll {
+	bystanders := w.bystanders(n, suspect)
+	for _, arrange := range order {
+		arrange(bystanders)
+	}
+	var witnesses []Witness
+	for _, b := range bystanders {
+		witnesses = append(witnesses, Witness{peerOf(b.name), b.zone})
+	}
+	return NewPoll(n.zone, suspect.zone, witnesses)
+}
+
+func (w *world) shuffle(nodes []*node) {
+	w.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+}
+
+func (w *world) poll(p *process, suspect *node) (_ Answer, outsider bool) {
+	poll := w.newPoll(p.node, suspect, w.shuffle)
+	for _, witness := range poll.Witnesses {
+		if asked := w.named(string(witness.ID)); w.hears(p.node, asked) {
+			poll.Add(witness, AnswerOf(!w.hears(asked, suspect), nil))
 		}
 	}
 	p.sleep(w.between(0, failureTimeout))
-	return poll.Result()
+	return poll.Result(), poll.Outsider
 }
 
 // The store.
 
-func (w *world) roundTrip(p *process) { p.sleep(w.between(50*time.Millisecond, 400*time.Millisecond)) }
+func (w *world) roundTrip(p *process) {
+	p.sleep(w.between(50*time.Millisecond, 400*time.Millisecond))
+	w.awaitStore(p)
+}
+
+func (w *world) awaitStore(p *process) {
+	if w.now < p.node.noStoreUntil {
+		p.sleep(p.node.noStoreUntil.Sub(w.now))
+	}
+}
 
 func (w *world) askStore(p *process) Answer {
+	w.roundTrip(p)
 	worksUnheard := func(n *node) bool { return w.beacons && w.runs(n) && w.isMember(n) && !w.hears(p.node, n) }
 	return AnswerOf(!slices.ContainsFunc(w.nodes, worksUnheard), nil)
 }
