@@ -117,21 +117,42 @@ func (g *purger) names(ctx context.Context, owners []base.DatabaseID) (*system.S
 // livingCopy finds a database that has a name, or is about to get one, and was copied from a source, directly or not.
 func (g *purger) livingCopy(ctx context.Context, state *system.State, source base.DatabaseID) (_ base.DatabaseID, found bool, _ error) {
 	for dropped := []base.DatabaseID{source}; len(dropped) > 0; dropped = dropped[1:] {
-		m, err := manifest.Peek(ctx, g.store, dropped[0], 1)
-		if errors.Is(err, objstore.ErrNotFound) { // it was in another store
-			continue
-		} else if err == nil {
-			m, err = manifest.After(ctx, g.store, m)
-		}
+		copies, err := g.copiesOf(ctx, dropped[0])
 		if err != nil {
 			return source, false, err
+		} else if i := slices.IndexFunc(copies, func(id base.DatabaseID) bool { return !state.IsNameless(id) }); i >= 0 {
+			return copies[i], true, nil
 		}
-		for _, pin := range m.Pins {
-			if !state.IsNameless(pin.For) {
-				return pin.For, true, nil
-			}
-			dropped = append(dropped, pin.For)
-		}
+		// A copy that has been erased had no copies left.
+		dropped = append(dropped, slices.DeleteFunc(copies, func(id base.DatabaseID) bool {
+			t, buried := state.Tombstone(id)
+			return !buried || t.Stage == system.Erased
+		})...)
 	}
 	return source, false, nil
+}
+
+// copiesOf returns the databases that pin one.
+func (g *purger) copiesOf(ctx context.Context, id base.DatabaseID) (copies []base.DatabaseID, _ error) {
+	m, err := manifest.Peek(ctx, g.store, id, 1)
+	if errors.Is(err, objstore.ErrNotFound) { // it was in another store
+		return nil, nil
+	} else if err == nil {
+		m, err = manifest.After(ctx, g.store, m)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for pins := m.Pins; len(pins) > 0; pins = pins[1:] {
+		if pins[0].Folded == 0 {
+			copies = append(copies, pins[0].For)
+			continue
+		}
+		inner, err := pins[0].Unfold(ctx, g.store, id)
+		if err != nil {
+			return nil, err
+		}
+		pins = append(pins, inner...)
+	}
+	return copies, nil
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/server"
 )
@@ -68,6 +69,22 @@ func TestADroppedDatabaseLeavesTheDiskCacheUnlessABranchSharesIt(t *testing.T) {
 	}
 	must(t, exec(c.start(), "root", "select md5(image) from grandchild.t; drop database grandchild"))
 	c.awaitPurge("source")
+}
+
+func TestASourceKeepsItsCacheForABranchWhosePinIsFolded(t *testing.T) {
+	t.Parallel()
+	c := fill(t, "dropped", "source")
+	p := c.start()
+	must(t, exec(p, "root", "call varve.branch('source', 'kept')"))
+	for i := range manifest.MaxPins + 1 {
+		must(t, exec(p, "root", fmt.Sprintf("call varve.branch('source', 'b%d'); drop database b%[1]d", i)))
+	}
+	must(t, exec(p, "root", "drop database source; drop database dropped"))
+	c.awaitPurge("dropped")
+	p.Close()
+	if c.lacks("source") {
+		t.Error("the branch has lost its image")
+	}
 }
 
 func TestANodeThatWasDownAtADropPurgesItsCache(t *testing.T) {

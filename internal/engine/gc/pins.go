@@ -39,11 +39,10 @@ func (c *Collector) everyCopy(ctx context.Context, pin manifest.Pin, p Policy, h
 	if pin.Folded == 0 {
 		return holds(pin.For)
 	}
-	earlier, err := manifest.Read(ctx, c.env.StoreFor(c.id), c.id, pin.Folded)
+	pins, err := pin.Unfold(ctx, c.env.StoreFor(c.id), c.id)
 	if err != nil {
 		return false
 	}
-	pins := earlier.PinsOn(pin.Checkpoint)
 	_, left, err := p.partition(ctx, pins)
 	if err != nil || slices.ContainsFunc(left, func(id base.DatabaseID) bool { return !holds(id) }) {
 		return false

@@ -1,10 +1,12 @@
 package manifest
 
 import (
+	"context"
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/ledger"
+	"github.com/varvedb/varve/internal/objstore"
 )
 
 // Pin is the hold of a database that was branched or restored from this one, or of many that share a checkpoint.
@@ -51,4 +53,13 @@ func (h Hold) with(other Hold) Hold {
 	}
 	h.Through, h.BlobsOnly = max(h.Through, other.Through), h.BlobsOnly && other.BlobsOnly
 	return h
+}
+
+// Unfold returns the pins that a folded pin of a database stands for. One of them may be folded too.
+func (p Pin) Unfold(ctx context.Context, store *objstore.Client, db base.DatabaseID) ([]Pin, error) {
+	earlier, err := Read(ctx, store, db, p.Folded)
+	if err != nil {
+		return nil, err
+	}
+	return earlier.PinsOn(p.Checkpoint), nil
 }
