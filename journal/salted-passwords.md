@@ -23,6 +23,7 @@ We ran the drivers of `test/testdata/apps`, `mysql` 8.4, `mariadb` and the progr
 
 - **Nothing changes until the upgrade is finalised.** A node of 0.4.0 can check a salted hash, but offers no certificate by default, so `mysql` would work at some nodes and not at others.
 - **Existing hashes stay** until the password is set again. A scramble does not reveal the password, so a login cannot convert one.
+- **Root logs in in one step** wherever the node is started with its password, which then survives a restart too.
 - **An account with no password stays one of `mysql_native_password`**, which takes either plugin. It has no hash to protect, and sysbench's library may fail to load the other plugin.
 - **An account that named `mysql_native_password` keeps it** when its password changes, as in MySQL. Accounts that got that plugin by default do not, so the choice is recorded in the account's attributes.
 - **A name with no account** used to be treated as a native account, which would now have told a stranger which names exist. It is now treated as one kind or the other, by a hash of the name and root's ID, and a password for it is hashed all the same.

@@ -534,7 +534,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.server, err = wire.Start(listener, wire.Config{
 		Engine: p.engine, TLS: cfg.TLS, RequireTLS: cfg.RequireTLS,
 		PacketBytes: shares.packets, LargestPacket: cfg.MemoryBytes / 4, SpareBytes: spareForPackets(cfg.MemoryBytes),
-		MaxConnections: cfg.MaxConnections, Logins: p.logins, Logger: cfg.Logger,
+		MaxConnections: cfg.MaxConnections, Logins: p.logins, Digests: account.RootsDigests(p.system.Last().Accounts, cfg.RootPassword), Logger: cfg.Logger,
 	})
 	if err == nil {
 		p.onClose(p.server.Close)

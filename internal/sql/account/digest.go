@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // A digest is SHA-256 of SHA-256 of a password, which is what checks a scramble of caching_sha2_password.
@@ -67,6 +69,15 @@ func AnyNeedsNative(tables *Tables) bool {
 type Digests struct {
 	mu     sync.Mutex
 	byHash map[string][]byte // so a new password needs no invalidation
+}
+
+// RootsDigests starts with root's digest, if password is root's. A node that is given that password thus lets any client log in as root in one step.
+func RootsDigests(accounts system.Accounts, password string) *Digests {
+	login := Login{Password: password, Known: new(Digests)}
+	for _, root := range Read(accounts).GetUsersByUsername(Root) {
+		login.hasPasswordOf(root)
+	}
+	return login.Known
 }
 
 func (d *Digests) remember(user *mysql_db.User, password string) {

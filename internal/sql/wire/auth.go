@@ -47,7 +47,7 @@ func (c *client) syncAccounts() error { return c.server.cfg.Engine.Sync(c.closed
 func (c *client) authenticate(who claim, unsynced error) error {
 	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
 	p := proof{client: c, claim: who, grants: c.server.cfg.Engine.Grants()}
-	p.login = account.Login{User: c.decodeUser(who.user), Host: host, Known: &c.server.digests}
+	p.login = account.Login{User: c.decodeUser(who.user), Host: host, Known: c.server.cfg.Digests}
 	if state := c.encryption(); state != nil {
 		p.login.Encrypted, p.login.Cipher = true, tls.CipherSuiteName(state.CipherSuite)
 	}

@@ -8,6 +8,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -51,14 +52,15 @@ type Config struct {
 	MaxConnections int
 	// Logins slows the guessing of passwords. If it is nil, the server makes its own.
 	Logins *account.Throttle
-	Logger *slog.Logger
+	// Digests spares logins the slow hash. If it is nil, the server makes its own.
+	Digests *account.Digests
+	Logger  *slog.Logger
 }
 
 // Server serves the clients of one listener.
 type Server struct {
 	cfg      Config
 	listener net.Listener
-	digests  account.Digests
 	budget   *quota.Packets
 	// places are for clients that have logged in. Others take none, or anybody
 	// who can reach the port could lock everybody out.
@@ -83,6 +85,7 @@ func Start(listener net.Listener, cfg Config) (*Server, error) {
 	if cfg.Logins == nil {
 		cfg.Logins = account.NewThrottle(cfg.Logger)
 	}
+	cfg.Digests = cmp.Or(cfg.Digests, new(account.Digests))
 	s := &Server{cfg: cfg, listener: listener, budget: quota.NewPackets(cfg.PacketBytes).Borrowing(cfg.SpareBytes), places: quota.NewPlaces(cfg.MaxConnections)}
 	setting.Report("max_connections", int64(cfg.MaxConnections))
 	setting.Report("slow_query_log", true)
