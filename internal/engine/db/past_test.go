@@ -227,16 +227,23 @@ func TestSpilledLogCountsTowardsARestore(t *testing.T) {
 	})
 }
 
-func TestOneCopyTooManyIsRefused(t *testing.T) {
+func TestABranchOfOneCheckpointTooManyIsRefusedButNoRestoreIs(t *testing.T) {
 	withSource(t, func(s *source) {
-		last := s.set(s.DB, "k", kv.NewValue(nil))
-		for range 256 {
+		var last base.Commit
+		branchAnew := func() error {
+			last = s.set(s.DB, "k", kv.NewValue(nil))
+			s.ok(s.Checkpoint(s.t.Context()))
 			_, err := s.Branch(s.t.Context(), base.NewDatabaseID())
-			s.ok(err)
+			return err
 		}
-		if _, err := s.restore(last.Time); !errors.Is(err, base.ErrTooLarge) {
-			s.t.Errorf("the 257th copy got %v", err)
+		for range 256 {
+			s.ok(branchAnew())
 		}
+		if err := branchAnew(); !errors.Is(err, base.ErrTooLarge) || len(s.Manifest().Pins) != 256 {
+			s.t.Errorf("a branch of the 257th checkpoint got %v, and left %d pins", err, len(s.Manifest().Pins))
+		}
+		_, err := s.restore(last.Time)
+		s.ok(err)
 		s.set(s.DB, "k", nil)
 	})
 }
