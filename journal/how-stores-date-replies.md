@@ -39,10 +39,13 @@ Two nodes without NTP, eight clients, and a store of 50-200 ms, behind a proxy t
 | all stale | 0 | 174 | 14 |
 | rounded down | 0 | 183 | 10 |
 
+With a faked NTP sample every 16 s and S3's dates, the main job's p99 at 500 commits a second was 227 ms, in one run of 60 s. The review had measured 1,156 and 1,261 ms, and 223 to 225 ms with dates that were rounded down.
+
 ## What it costs
 
 - On S3, asking for the time is a listing, since a 404 has the coarse kind of date. That is 12 times the price of a GET, and at most about $2 a month for a node that only reads.
 - The store as a lease's witness is still asked by a 404, since a lone node may ask 20 times a second. On S3 and Azure its readings are therefore good to 2 s in place of 1 s, so a lone node's read waits for a renewal of its lease more often. We did not measure how much.
+- On Azure, an idle node that has neither NTP nor a peer checks its clock by one stale date before it commits. A clock that has drifted can then be a round trip over 2 s out. That commit's own reply is exact, and raises a doubt.
 - On a store whose dates are all stale, and which is not Azure, only NTP or a peer shows a clock that is under a second ahead.
 
 ## Wrong guesses

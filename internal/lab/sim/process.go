@@ -93,10 +93,14 @@ func (w *world) start(name, disk string) *process {
 	d := w.dice(name)
 	machine, rate := w.plan.clocks.draw(d)
 	p := &process{world: w, name: name, disk: disk, clock: machine, rate: rate, store: w.store.Bucket(name), sendsLate: d.chance(0.5)}
+	habit := simstore.S3
+	if w.plan.clocks != checked { // one of Azure's dates spans all of clock.MaxError, and so cannot hold a wrong clock to that
+		habit = oneOf(w.dice("dates"), simstore.S3, simstore.S3, simstore.GCS, simstore.Azure)
+	}
 	if c, ok := machine.(*ntpClock); ok {
-		p.store = simstore.Dated{Bucket: p.store, Now: c.dates.Wall}
+		p.store = simstore.Dated{Bucket: p.store, Now: c.dates.Wall, Habit: habit}
 	} else if w.plan.clocks != unchecked {
-		p.store = simstore.Dated{Bucket: p.store, Now: time.Now}
+		p.store = simstore.Dated{Bucket: p.store, Now: time.Now, Habit: habit}
 	}
 	p.ctx, p.kill = context.WithCancel(context.Background())
 	pages, err := cache.New(cache.Config{
