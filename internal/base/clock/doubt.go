@@ -337,6 +337,11 @@ func (c *Checked) reviewLocked(machine reading) (agreed bool) {
 	return false
 }
 
+// excusesLagLocked reports whether another witness shows that dates which are up to a second behind are the store's error.
+func (c *Checked) excusesLagLocked() bool {
+	return c.ntp.synchronised() || c.peers.vouches(c.audit.told.at)
+}
+
 // hearLocked takes in what one reply shows, whose date may be so old. One that the belief has set aside can raise a doubt, but not settle one.
 func (c *Checked) hearLocked(reply estimate, age time.Duration, sent Instant, machine reading, accepted bool) {
 	a, agreed := &c.audit, c.reviewLocked(machine)
@@ -346,7 +351,7 @@ func (c *Checked) hearLocked(reply estimate, age time.Duration, sent Instant, ma
 		c.leaps.Add(1)
 	}
 	var lag time.Duration
-	if c.ntp.synchronised() || c.peers.vouches(machine.at) {
+	if c.excusesLagLocked() {
 		lag = dateResolution - age // some servers renew their Date only once a second, and no freeze puts a clock ahead
 	}
 	o = o.less(c.lead.proved)

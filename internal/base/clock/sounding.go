@@ -10,8 +10,8 @@ import "time"
 const (
 	// aimMargin allows for a timer that fires late.
 	aimMargin = 5 * time.Millisecond
-	// slowTries bounds the requests that aim before the tick. One shows nothing if it takes longer than the one before it did.
-	slowTries = 3
+	// maxAims bounds the requests on each side of the tick. One can show nothing, if it takes longer than the one before it did.
+	maxAims = 8
 	// soundEvery is the least time between the soundings that only check a quiet node's commits.
 	soundEvery = 10 * time.Second
 )
@@ -25,7 +25,7 @@ type clearance struct {
 // note takes in a reply that fits the clock, to a request that was sent at a time.
 func (cl *clearance) note(o offset, sent reading, now Instant) {
 	trip := max(cl.trip, now.Sub(sent.at))
-	allowed := Tolerance + 2*aimMargin + trip + trip/driftDivisor
+	allowed := Tolerance + 2*aimMargin + trip + 2*trip/driftDivisor
 	if trip > quickReply/2 {
 		allowed = 2 * Tolerance
 	}
@@ -42,6 +42,9 @@ func (cl *clearance) note(o offset, sent reading, now Instant) {
 func (c *Checked) BorneOut() time.Time {
 	a, unlock := c.review()
 	defer unlock()
+	if c.excusesLagLocked() { // the dates can then say nothing of a clock that is a little fast
+		return later(a.floor, a.cleared.slow).wall
+	}
 	return later(a.floor, earlier(a.cleared.slow, a.cleared.fast)).wall
 }
 
@@ -73,10 +76,13 @@ func (s *Sounding) Next() (wait time.Duration, wanted bool) {
 		sinceAim := time.Duration(a.told.wall.Add(s.clock.lead.proved - aim).Nanosecond())
 		return (time.Second - sinceAim) % time.Second
 	}
-	early, late := until(-Tolerance-aimMargin-a.cleared.trip), until(Tolerance+aimMargin)
-	saidSlow := a.open != nil && a.open.slow != 0
-	maybeSlow := a.cleared.slow.wall.Before(s.at) && (s.before == 0 || s.before < slowTries && !saidSlow)
-	maybeFast := a.cleared.fast.wall.Before(s.at) && s.behind == 0
+	early, late := until(-Tolerance-aimMargin-a.cleared.trip), until(Tolerance+aimMargin+2*a.cleared.trip/driftDivisor)
+	aims := maxAims
+	if a.open != nil || a.cleared.trip > quickReply/2 { // more could not clear the clock
+		aims = 1
+	}
+	maybeSlow := a.cleared.slow.wall.Before(s.at) && s.before < aims
+	maybeFast := a.cleared.fast.wall.Before(s.at) && s.behind < aims && !s.clock.excusesLagLocked()
 	if maybeSlow && (!maybeFast || early < late) {
 		s.before++
 		return early, true
