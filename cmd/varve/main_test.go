@@ -50,7 +50,7 @@ func TestExitStatusAndNextStep(t *testing.T) {
 		{"stat", exitUsage, "status"},
 		{"restore shop", exitUsage, "Usage: varve restore DB --to TIME --as NEW"},
 		{"restore shop --to yesterday --as x", exitUsage, "not a time such as"},
-		{"pace shop 1", exitUsage, "between 2 and 200"},
+		{"pace shop 1", exitUsage, "between 2 and 1000"},
 		{"serve", exitUsage, "varve dev"},
 		{"serve --store bucket --etcd http://etcd:2379", exitUsage, "too weak"},
 		{"serve --store bucket --etcd http://etcd:2379 --allow-weak-secret", exitUsage, "s3://BUCKET/PREFIX"},

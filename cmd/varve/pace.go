@@ -16,10 +16,11 @@ func newPaceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pace DB REQUESTS",
 		Short: "Trade a database's commit waits against its bill",
-		Long: `Set the most requests a second that a database's log may send, from 2 to 200. "default" goes back
+		Long: `Set the most requests a second that a database's log may send, from 2 to 1000. "default" goes back
 to the nodes' --pace. It takes effect within seconds, and does not limit the rate of commits.
 
-The log sends fewer when it has few commits, and none when it has none. It may exceed the limit
+The first 100 are spent in proportion to the load. Any above that are spent whenever they shorten
+a commit's wait, however light the load. A log with no commits sends nothing. It may exceed the limit
 for a short while, out of what it has left unspent in the last hour. At S3's prices each
 request a second is $13 a month. "varve doctor --pace N" predicts the waits.`,
 		Example: `  varve pace shop 25
@@ -47,6 +48,6 @@ func (p *paceFlag) Set(text string) error {
 	if err != nil {
 		return errors.New("want a whole number, such as 25")
 	}
-	p.Max = float64(n)
+	*p = paceFlag(wal.DefaultPace.WithLimit(float64(n)))
 	return lifecycle.CheckPace(n)
 }

@@ -105,7 +105,7 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	// default of 100 (one run each, on two earlier builds).
 	// Off because it doubles the bill for the log, from $1,290 to $2,550 a month at that load.
 	// Turn it on for a busy database whose waits are worth that, preferably for it alone, with "varve pace".
-	// Journal: journal/log-pace.md.
+	// Journal: journal/log-pace.md and journal/a-stated-budget.md.
 	flags.Var((*paceFlag)(&options.Options.Pace), "pace", "most log `requests` a second for each database, unless \"varve pace\" has set its own; each is $13 a month")
 	flags.BoolVar(&options.SharedLog, "shared-log", true, "let the node's databases write to one log, which is quicker and cheaper than one each")
 	flags.UintVar(&options.RacedReads, "raced-reads", objstore.DefaultRacedReads, "most extra `requests` a second that each database may spend to shorten cache misses; each is $1 a month")

@@ -27,8 +27,7 @@ func (p *Process) followPaces() {
 			for id, manager := range p.node.All() {
 				var pace wal.Pace
 				if own := state.Settings(id).Pace; own > 0 {
-					pace = p.cfg.Options.Pace
-					pace.Max = float64(own)
+					pace = p.cfg.Options.Pace.WithLimit(float64(own))
 				}
 				manager.DB().SetPace(pace)
 			}

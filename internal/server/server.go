@@ -164,6 +164,7 @@ const rejectionPatience = 5 * time.Minute
 // that is not until the other has stopped; if the store is out, not until it is back.
 func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
+	cfg.Options.Window = cmp.Or(cfg.Options.Window, cfg.Options.Pace.Window())
 	cfg.Options.Sizes.Partition = catalog.Partition
 	cfg.fitDisk()
 	p := &Process{cfg: cfg, clockWanted: make(chan struct{}, 1)}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 )
 
@@ -24,6 +25,23 @@ type Pace struct {
 // DefaultPace spends 10 requests a second on 50 commits a second, and reaches
 // its limit at 2,300.
 var DefaultPace = Pace{Base: 8, Max: 100, CommitsPerSegment: 25}
+
+// WithLimit returns the pace for a budget that an operator has stated, in requests a second.
+//
+// Up to the default's limit, requests follow the load, so that a quiet database stays cheap. A larger budget
+// is there to buy shorter waits, so the part above that limit may be spent whatever the load.
+func (p Pace) WithLimit(requests float64) Pace {
+	extra := func(limit float64) float64 { return max(limit-DefaultPace.Max, 0) }
+	p.Base, p.Max = p.Base-extra(p.Max)+extra(requests), requests
+	return p
+}
+
+// Window returns how many slots a log needs in order to keep this pace on a store that takes 50 to 200 ms.
+// A successor writes that many seals, so it is no wider than that.
+func (p Pace) Window() base.Slot {
+	const leastSlots, mostSlots, inFlightFor = 32, 160, 160 * time.Millisecond
+	return min(max(base.Slot(p.Max*inFlightFor.Seconds()), leastSlots), mostSlots)
+}
 
 func (p Pace) baseRate() float64  { return min(p.Base, p.Max) }
 func (p Pace) mostSaved() float64 { return p.baseRate() * savingsHorizon.Seconds() }

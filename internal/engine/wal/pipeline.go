@@ -147,7 +147,7 @@ func (p *pipeline) due(queued bool) clock.Instant {
 	if p.fenced || p.flyingBytes() >= p.flyingLimit() || p.windowFull() && p.newestIdle() == nil {
 		return never
 	}
-	at := max(min(p.pacer.next(p.idle()), p.raceFrom()), p.gatherUntil)
+	at := max(min(p.pacer.next(p.idle()), p.raceFrom()), p.gatherUntil, p.spreadUntil())
 	if p.failures >= failuresBeforeBackoff {
 		if p.flyingBytes() >= maxFlyingBytesInOutage {
 			return never
@@ -158,6 +158,15 @@ func (p *pipeline) due(queued bool) clock.Instant {
 		return at
 	}
 	return max(at, min(p.wanted(), p.closingDue()))
+}
+
+// spreadUntil spaces the segments by the store's time, once more are in flight than two races send. This is
+// TCP's pacing: a window that is spent in a burst leaves the commits behind it waiting for the first win.
+func (p *pipeline) spreadUntil() clock.Instant {
+	if len(p.flights) <= 2*raceWidth {
+		return 0
+	}
+	return p.flights[len(p.flights)-1].firstSent.Add(p.latency / time.Duration(p.window))
 }
 
 // idle reports whether nothing that has been sent is still awaited. The losers of a race may be in flight.

@@ -15,10 +15,10 @@ import (
 )
 
 // The bounds on a pace. Below the least, readers would wait for the lease to be
-// renewed. Above the most, a log of S3's latency runs into its window.
+// renewed. Above the most, segments would be under a millisecond apart, which gains nothing on any store.
 const (
 	MinPace = 2
-	MaxPace = 200
+	MaxPace = 1000
 )
 
 // ParseRetention reads a Go duration such as 72h, or a number of days such as 14d, and checks it.
