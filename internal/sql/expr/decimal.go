@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/value/wide"
 )
 
 // Decimals are immutable, and none has an exponent beyond a few hundred either way, so that
@@ -20,51 +22,15 @@ const (
 )
 
 // rounding says which way to go when digits are dropped.
-type rounding uint8
+type rounding = wide.Rounding
 
-const (
-	halfAway rounding = iota
-	towardZero
-	down
-	up
-)
+const halfAway, towardZero, down, up = wide.HalfAway, wide.TowardZero, wide.Down, wide.Up
 
-var smallPowers = func() (powers [20]apd.BigInt) {
-	for n := range powers {
-		powers[n].SetUint64(uint64(math.Pow10(n))) // exact, as a double holds those up to 1e22
-	}
-	return powers
-}()
-
-// powerOfTen returns a number that must not be modified.
-func powerOfTen(n int) *apd.BigInt {
-	if n < len(smallPowers) {
-		return &smallPowers[n]
-	}
-	return new(apd.BigInt).Exp(apd.NewBigInt(10), apd.NewBigInt(int64(n)), nil)
-}
-
-// rescale returns d with exactly so many places. If that is negative, whole digits are dropped.
 func rescale(d *apd.Decimal, scale int, mode rounding) *apd.Decimal {
-	dropped := -scale - int(d.Exponent)
-	if dropped == 0 && (!d.Negative || !d.IsZero()) {
-		return d
-	}
-	result := &apd.Decimal{Exponent: int32(-scale)}
-	if dropped <= 0 {
-		result.Coeff.Mul(&d.Coeff, powerOfTen(-dropped))
-	} else {
-		var rest apd.BigInt
-		unit := powerOfTen(dropped)
-		result.Coeff.QuoRem(&d.Coeff, unit, &rest)
-		outward := mode == down && d.Negative || mode == up && !d.Negative
-		if outward && rest.Sign() != 0 || mode == halfAway && rest.Lsh(&rest, 1).Cmp(unit) >= 0 {
-			result.Coeff.Add(&result.Coeff, apd.NewBigInt(1))
-		}
-	}
-	result.Negative = d.Negative && !result.IsZero()
-	return result
+	return wide.Rescale(d, scale, mode)
 }
+func add(sum, x, y *apd.Decimal, subtract bool) *apd.Decimal { return wide.Add(sum, x, y, subtract) }
+func multiply(x, y *apd.Decimal) *apd.Decimal                { return wide.Multiply(x, y) }
 
 // magnitude returns how many digits d has before its point.
 func magnitude(d *apd.Decimal) int {
@@ -81,38 +47,8 @@ func fitDecimal(d *apd.Decimal, t sql.DecimalType) (_ *apd.Decimal, fits bool) {
 		return d, true
 	}
 	nines := &apd.Decimal{Negative: d.Negative, Exponent: d.Exponent}
-	nines.Coeff.Sub(powerOfTen(int(t.Precision())), apd.NewBigInt(1))
+	nines.Coeff.Sub(wide.PowerOfTen(int(t.Precision())), apd.NewBigInt(1))
 	return nines, false
-}
-
-// add sets sum to x + y, or x - y, exactly. It may be x itself.
-func add(sum, x, y *apd.Decimal, subtract bool) *apd.Decimal {
-	var first, second apd.BigInt
-	exponent := min(x.Exponent, y.Exponent)
-	first.Mul(&x.Coeff, powerOfTen(int(x.Exponent-exponent)))
-	second.Mul(&y.Coeff, powerOfTen(int(y.Exponent-exponent)))
-	negative := x.Negative
-	switch {
-	case x.Negative == (y.Negative != subtract):
-		sum.Coeff.Add(&first, &second)
-	case first.Cmp(&second) >= 0:
-		sum.Coeff.Sub(&first, &second)
-	default:
-		sum.Coeff.Sub(&second, &first)
-		negative = !negative
-	}
-	sum.Exponent, sum.Negative = exponent, negative && !sum.IsZero()
-	return sum
-}
-
-func multiply(x, y *apd.Decimal) *apd.Decimal {
-	product := &apd.Decimal{Exponent: x.Exponent + y.Exponent}
-	product.Coeff.Mul(&x.Coeff, &y.Coeff)
-	product.Negative = x.Negative != y.Negative && !product.IsZero()
-	if product.IsZero() { // or a run of products could make its exponent as large as it liked
-		product.Exponent = min(product.Exponent, 0)
-	}
-	return product
 }
 
 // divide returns the quotient cut short after so many places. The divisor is not 0.
@@ -120,8 +56,8 @@ func divide(dividend, divisor *apd.Decimal, scale int) *apd.Decimal {
 	quotient := &apd.Decimal{Exponent: int32(-scale)}
 	var above, below apd.BigInt
 	shift := int(dividend.Exponent-divisor.Exponent) + scale
-	above.Mul(&dividend.Coeff, powerOfTen(max(shift, 0)))
-	below.Mul(&divisor.Coeff, powerOfTen(max(-shift, 0)))
+	above.Mul(&dividend.Coeff, wide.PowerOfTen(max(shift, 0)))
+	below.Mul(&divisor.Coeff, wide.PowerOfTen(max(-shift, 0)))
 	quotient.Coeff.Quo(&above, &below)
 	quotient.Negative = dividend.Negative != divisor.Negative && !quotient.IsZero()
 	return quotient

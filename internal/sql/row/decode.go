@@ -2,12 +2,11 @@ package row
 
 import (
 	"context"
-	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 // Decoder reads some of a row's columns, and spends nothing on the others.
@@ -100,40 +99,30 @@ func (d *Decoder) slot(id uint64) slot {
 	return d.slots[id]
 }
 
-var errWrongWire = errors.New("a field does not suit its column's type")
-
 func (d *Decoder) decodeFields(ctx context.Context, r sql.Row, fields []byte, refs []base.BlobRef, blobs Blobs) (err error) {
-	in := codec.NewReader(fields)
-	for missing := len(d.positions); in.Len() > 0 && err == nil && (missing > 0 || d.whole); {
-		tag := in.Uvarint()
-		s, wire := d.slot(tag>>wireBits), tag&(1<<wireBits-1)
+	for missing := len(d.positions); len(fields) > 0 && err == nil && (missing > 0 || d.whole); {
+		f, size := field.Read(fields)
+		if size == 0 {
+			return field.ErrTruncated
+		}
+		s, wire := d.slot(f.ID()), f.Wire()
 		if s.kind != unknown {
 			missing--
 		}
-		var n uint64
-		var b []byte
-		switch wire {
-		case wireNumber, wireBlob:
-			n = in.Uvarint()
-		case wireBytes:
-			b = in.Bytes()
-		}
 		switch {
-		case s.kind == unknown || in.Err() != nil:
-		case wire == wireNull:
+		case s.kind == unknown:
+		case wire == field.Null:
 			r[s.position] = nil
-		case wire == wireNumber && s.kind.isNumber():
-			r[s.position] = s.kind.fromNumber(int64(n>>1) ^ -int64(n&1))
-		case wire == wireBytes && !s.kind.isNumber():
-			r[s.position], err = s.kind.fromBytes(ctx, b)
-		case wire == wireBlob && s.kind.canBeLarge() && n < uint64(len(refs)):
-			r[s.position] = min(s.kind, kindJSON).fromBlob(refs[n], blobs) // which is not parsed yet in any case
+		case wire == field.Number && s.kind.isNumber():
+			r[s.position] = s.kind.fromNumber(f.Number)
+		case wire == field.Bytes && !s.kind.isNumber():
+			r[s.position], err = s.kind.fromBytes(ctx, f.Bytes(fields[:size]))
+		case wire == field.Blob && s.kind.canBeLarge() && uint64(f.Number) < uint64(len(refs)):
+			r[s.position] = min(s.kind, kindJSON).fromBlob(refs[f.Number], blobs) // which is not parsed yet in any case
 		default:
-			err = errWrongWire
+			err = field.ErrUnsuited
 		}
+		fields = fields[size:]
 	}
-	if err != nil {
-		return err
-	}
-	return in.Err()
+	return err
 }

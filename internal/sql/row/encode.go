@@ -1,20 +1,8 @@
-// Package row is the stored form of a table's rows. A row is a list of fields,
-// each tagged with the ID of its column:
-//
-//	| ID<<2 | 0 uvarint |                             NULL
-//	| ID<<2 | 1 uvarint | varint |                    a number
-//	| ID<<2 | 2 uvarint | length uvarint | bytes |
-//	| ID<<2 | 3 uvarint | index uvarint |             one of the kv.Value's blobs
-//
-// A reader skips the IDs that it does not know, and gives a column that has no
-// field its fill. So columns are added, dropped, renamed and moved without
-// touching a row.
+// Package row reads and writes a table's rows as boxed values. Package field has their stored form.
 package row
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,30 +12,15 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
-const (
-	// MaxValueBytes is the size of the largest value that a column can hold.
-	MaxValueBytes = 256 << 20
-
-	// A value goes to a blob if it is larger than inlineValueBytes. So do the
-	// largest of the others, until they add up to no more than inlineRowBytes.
-	inlineValueBytes = 64 << 10
-	inlineRowBytes   = 256 << 10
-)
-
-const (
-	wireNull = iota
-	wireNumber
-	wireBytes
-	wireBlob
-	wireBits = 2
-)
+// MaxValueBytes is the size of the largest value that a column can hold.
+const MaxValueBytes = field.MaxValueBytes
 
 // ColumnID identifies a column within its table. None is used twice.
-type ColumnID uint32
+type ColumnID = field.ID
 
 // Column is what the format needs to know of a column.
 type Column struct {
@@ -57,10 +30,6 @@ type Column struct {
 	Fill    []byte // the field of rows that are older than the column; empty for NULL
 
 	kind kind
-}
-
-func (c *Column) appendTag(dst []byte, wire uint64) []byte {
-	return binary.AppendUvarint(dst, uint64(c.ID)<<wireBits|wire)
 }
 
 // Format encodes and decodes the rows of one version of a table.
@@ -119,27 +88,13 @@ func (f *Format) AppendField(ctx context.Context, dst []byte, column int, v any)
 	case v == nil && len(c.Fill) == 0:
 		return dst, nil
 	case v == nil:
-		return c.appendTag(dst, wireNull), nil
+		return field.AppendNull(dst, c.ID), nil
 	case c.kind.isNumber():
 		_, n := toNumber(v)
-		return binary.AppendVarint(c.appendTag(dst, wireNumber), n), nil
+		return field.AppendNumber(dst, c.ID, n), nil
 	}
 	b, err := toBytes(ctx, v)
-	return codec.AppendBytes(c.appendTag(dst, wireBytes), b), err
-}
-
-// blobCandidate is a value that may have to go to a blob.
-type blobCandidate struct {
-	column *Column
-	data   []byte
-}
-
-// rank orders values by their claim to stay in the row: VARCHARs first, then by size.
-func (b blobCandidate) rank() int {
-	if types.IsTextBlob(b.column.Type) || b.column.kind == kindJSON {
-		return MaxValueBytes + len(b.data)
-	}
-	return len(b.data)
+	return field.AppendBytes(dst, c.ID, b), err
 }
 
 // Encode returns the stored form of r, and uploads its large values.
@@ -149,18 +104,13 @@ func (b blobCandidate) rank() int {
 // that has ended or from another database, and nothing keeps it alive here, so
 // its bytes are copied.
 func (f *Format) Encode(ctx context.Context, r sql.Row, held []base.BlobRef, up Uploader) (kv.Value, error) {
-	const smallBytes = 128 // 1,024 columns of this size fit in a row
 	var (
 		buf        [256]byte
 		data       = buf[:0]
 		blobs      []base.BlobRef
-		candidates []blobCandidate
+		candidates []field.Candidate
 		err        error
 	)
-	appendBlob := func(c *Column, ref base.BlobRef) {
-		data = binary.AppendUvarint(c.appendTag(data, wireBlob), uint64(len(blobs)))
-		blobs = append(blobs, ref)
-	}
 	for i, v := range r {
 		c := &f.columns[i]
 		switch {
@@ -168,44 +118,22 @@ func (f *Format) Encode(ctx context.Context, r sql.Row, held []base.BlobRef, up 
 		case v == nil || !c.kind.canBeLarge():
 			data, err = f.AppendField(ctx, data, i, v)
 		case isHeld(v, held):
-			appendBlob(c, asLarge(v).ref)
+			data, blobs = field.AppendBlob(data, blobs, c.ID, asLarge(v).ref)
 		default:
 			var b []byte
-			if b, err = toBytes(ctx, v); len(b) > smallBytes {
-				candidates = append(candidates, blobCandidate{c, b})
+			if b, err = toBytes(ctx, v); len(b) > field.SmallBytes {
+				candidates = append(candidates, field.Candidate{ID: c.ID, Bytes: b, Unbounded: types.IsTextBlob(c.Type) || c.kind == kindJSON})
 			} else {
-				data = codec.AppendBytes(c.appendTag(data, wireBytes), b)
+				data = field.AppendBytes(data, c.ID, b)
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b blobCandidate) int { return cmp.Compare(a.rank(), b.rank()) })
-	for _, b := range candidates {
-		if len(b.data) <= inlineValueBytes && len(data)+len(b.data) <= inlineRowBytes {
-			data = codec.AppendBytes(b.column.appendTag(data, wireBytes), b.data)
-			continue
-		}
-		if len(b.data) > MaxValueBytes {
-			return nil, fmt.Errorf("value of %d bytes is %w: the limit is %d", len(b.data), base.ErrTooLarge, MaxValueBytes)
-		}
-		if KeepsInRow(up) {
-			data = codec.AppendBytes(b.column.appendTag(data, wireBytes), b.data)
-			continue
-		}
-		ref, err := up.Upload(ctx, b.data)
-		if err != nil {
-			return nil, err
-		}
-		appendBlob(b.column, ref)
-	}
-	return kv.NewValue(data, blobs...), nil
+	return field.Finish(ctx, data, blobs, candidates, up)
 }
 
 func isHeld(v any, held []base.BlobRef) bool {
-	return slices.ContainsFunc(held, func(ref base.BlobRef) bool {
-		l := asLarge(v)
-		return l != nil && sameBlob(l.ref, ref)
-	})
+	return len(held) > 0 && IsLarge(v) && field.IsHeld(asLarge(v).ref, held)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 func TestExtrapolate(t *testing.T) {
@@ -22,7 +23,7 @@ func TestExtrapolate(t *testing.T) {
 		return mustEncode(t, f, r, nil, &blobs)
 	}
 	row := func(a int64, text any, b int64) sql.Row { return sql.Row{a, text, b} }
-	large := strings.Repeat("x", inlineValueBytes+1)
+	large := strings.Repeat("x", field.MaxInlineBytes+1)
 	for name, c := range map[string]struct{ before, after, current, want sql.Row }{
 		"two counters":          {row(1, "a", 9), row(2, "a", 6), row(63, "a", 1), row(64, "a", -2)},
 		"text that stays":       {row(1, "a", 0), row(2, "a", 0), row(5, "renamed", 0), row(6, "renamed", 0)},

@@ -3,11 +3,7 @@ package row
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"math"
-	"math/bits"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
@@ -17,7 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
-	"github.com/varvedb/varve/internal/sql/partial"
+	"github.com/varvedb/varve/internal/sql/value/field"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -68,7 +64,6 @@ var kinds = map[query.Type]kind{
 }
 
 // toNumber returns the kind of v, and if that is stored as a number, the number.
-// Floats have their bytes reversed, because round ones end in zeros.
 func toNumber(v any) (kind, int64) {
 	switch v := v.(type) {
 	case int8:
@@ -88,11 +83,11 @@ func toNumber(v any) (kind, int64) {
 	case uint64:
 		return kindUint64, int64(v)
 	case float32:
-		return kindFloat32, int64(bits.ReverseBytes32(math.Float32bits(v)))
+		return kindFloat32, field.OfFloat32(v)
 	case float64:
-		return kindFloat64, int64(bits.ReverseBytes64(math.Float64bits(v)))
+		return kindFloat64, field.OfFloat64(v)
 	case time.Time:
-		return kindTime, timeNumber(v)
+		return kindTime, field.OfTime(v)
 	case types.Timespan:
 		return kindTimespan, int64(v)
 	case *apd.Decimal:
@@ -126,45 +121,15 @@ func (k kind) fromNumber(n int64) any {
 	case kindUint64:
 		return uint64(n)
 	case kindFloat32:
-		return math.Float32frombits(bits.ReverseBytes32(uint32(n)))
+		return field.Float32(n)
 	case kindFloat64:
-		return math.Float64frombits(bits.ReverseBytes64(uint64(n)))
+		return field.Float64(n)
 	case kindTime:
-		return timeOf(n)
+		return field.Time(n)
 	case kindTimespan:
 		return types.Timespan(n)
 	}
 	return n
-}
-
-// partialDates is above the microseconds of any time. A date with a zero month or day is stored as this plus its digits, as in 19610000.
-const partialDates = 1 << 60
-
-func timeNumber(t time.Time) int64 {
-	if partial.Rank(t) == 0 {
-		return t.UnixMicro()
-	}
-	year, month, day := partial.Parts(t)
-	return partialDates + int64(year*10000+month*100+day)
-}
-
-func timeOf(n int64) time.Time {
-	if n < partialDates {
-		return time.UnixMicro(n).UTC()
-	}
-	digits := int(n - partialDates)
-	return partial.Date(digits/10000, digits/100%100, digits%100)
-}
-
-// decimalBytes returns the stored form of a decimal:
-//
-//	| exponent*2, plus 1 if negative: varint | coefficient, big-endian |
-func decimalBytes(v *apd.Decimal) []byte {
-	head := int64(v.Exponent) << 1
-	if v.Sign() < 0 {
-		head |= 1
-	}
-	return append(binary.AppendVarint(make([]byte, 0, 16), head), v.Coeff.Bytes()...)
 }
 
 // toBytes returns the stored form of a value that is no number. It may alias v.
@@ -175,7 +140,7 @@ func toBytes(ctx context.Context, v any) ([]byte, error) {
 	case []byte:
 		return v, nil
 	case *apd.Decimal:
-		return decimalBytes(v), nil
+		return field.OfDecimal(v), nil
 	case *Unparsed:
 		return v.stored, nil
 	case interface{ blob() *large }:
@@ -194,13 +159,7 @@ func (k kind) fromBytes(ctx context.Context, b []byte) (any, error) {
 	case kindString:
 		return string(b), nil
 	case kindDecimal:
-		head, n := binary.Varint(b)
-		if n <= 0 || head>>1 < apd.MinExponent || head>>1 > apd.MaxExponent {
-			return nil, errors.New("malformed decimal")
-		}
-		d := &apd.Decimal{Negative: head&1 == 1, Exponent: int32(head >> 1)}
-		d.Coeff.SetBytes(b[n:])
-		return d, nil
+		return field.ParseDecimal(b)
 	case kindJSON:
 		return ParseJSON(b)
 	case kindUnparsed:
@@ -219,7 +178,7 @@ func Same(ctx context.Context, a, b any) bool {
 		return a == nil && b == nil
 	}
 	if x, y := asLarge(a), asLarge(b); x != nil || y != nil {
-		return x != nil && y != nil && sameBlob(x.ref, y.ref)
+		return x != nil && y != nil && field.SameBlob(x.ref, y.ref)
 	}
 	if k, x := toNumber(a); k != unknown && k.isNumber() {
 		other, y := toNumber(b)

@@ -11,25 +11,18 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/value"
+	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 // Blobs is where large values are read from.
-type Blobs interface {
-	// BlobReader returns a function that fetches a blob. That may be called
-	// from any goroutine, and at any later time.
-	BlobReader(base.BlobRef) base.ChunkReader
-}
+type Blobs = value.Blobs
 
 // Uploader is where large values are written to.
-type Uploader interface {
-	Upload(ctx context.Context, data []byte) (base.BlobRef, error)
-}
+type Uploader = field.Uploader
 
-// KeepsInRow reports whether up is a transaction on memory, whose rows hold their values however large.
-func KeepsInRow(up Uploader) bool {
-	tx, ok := up.(interface{ IsPrivate() bool })
-	return ok && tx.IsPrivate()
-}
+// KeepsInRow is field.KeepsInRow.
+func KeepsInRow(up Uploader) bool { return field.KeepsInRow(up) }
 
 // Meter is a session that counts the memory of the values that it reads.
 type Meter interface {
@@ -75,11 +68,6 @@ func asLarge(v any) *large {
 		return v.blob()
 	}
 	return nil
-}
-
-// sameBlob compares checksums too, because another database may use the same ID.
-func sameBlob(a, b base.BlobRef) bool {
-	return a.ID == b.ID && a.Bytes == b.Bytes && slices.Equal(a.Sums, b.Sums)
 }
 
 func (l *large) blob() *large { return l }

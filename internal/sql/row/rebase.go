@@ -1,16 +1,13 @@
 package row
 
 import (
-	"context"
-	"encoding/binary"
 	"math"
 	"math/bits"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 // Rebase returns after, with each column in a set of ordinals changed by as much as current differs from before. Those are
@@ -45,34 +42,33 @@ type counter struct {
 }
 
 func (c *Column) counterIn(data []byte) counter {
-	for in := codec.NewReader(data); in.Len() > 0 && in.Err() == nil; {
-		start := len(data) - in.Len()
-		f := readField(in)
-		n := counter{units: f.number, start: start, end: len(data) - in.Len()}
+	for start := 0; ; {
+		f, size := field.Read(data[start:])
+		n := counter{units: f.Number, start: start, end: start + size}
 		switch {
-		case ColumnID(f.tag>>wireBits) != c.ID:
-		case f.wire() == wireNumber && (c.kind != kindUint64 || f.number >= 0):
+		case size == 0:
+			return counter{}
+		case f.ID() != uint64(c.ID):
+		case f.Wire() == field.Number && (c.kind != kindUint64 || f.Number >= 0):
 			return n
-		case f.wire() == wireBytes && c.kind == kindDecimal:
-			return n.ofDecimal(f.bytes)
+		case f.Wire() == field.Bytes && c.kind == kindDecimal:
+			return n.ofDecimal(f.Bytes(data[:n.end]))
 		}
+		start = n.end
 	}
-	return counter{}
 }
 
 func (n counter) ofDecimal(stored []byte) counter {
-	v, _ := kindDecimal.fromBytes(context.Background(), stored)
-	d, ok := v.(*apd.Decimal)
-	if !ok || !d.Coeff.IsInt64() {
+	var ok bool
+	if n.units, n.exponent, ok = field.ParseUnits(stored); !ok {
 		return counter{}
 	}
-	n.units, n.exponent = int64(d.Sign())*d.Coeff.Int64(), d.Exponent
 	return n
 }
 
 func (c *Column) appendCounter(dst []byte, n counter) []byte {
 	if c.kind != kindDecimal {
-		return binary.AppendVarint(c.appendTag(dst, wireNumber), n.units)
+		return field.AppendNumber(dst, c.ID, n.units)
 	}
-	return codec.AppendBytes(c.appendTag(dst, wireBytes), decimalBytes(apd.New(n.units, n.exponent)))
+	return field.AppendUnits(dst, c.ID, n.units, n.exponent)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 // memoryBlobs numbers its blobs from 0, as every database does.
@@ -107,8 +108,8 @@ func TestFillIsForRowsOlderThanTheColumn(t *testing.T) {
 func TestOnlyAHeldBlobIsReused(t *testing.T) {
 	f, d := formatOf(t, Column{ID: 1, Type: types.LongBlob})
 	var here, there memoryBlobs
-	ours := mustEncode(t, f, sql.Row{bytes.Repeat([]byte("a"), inlineValueBytes+1)}, nil, &here)
-	theirs := mustEncode(t, f, sql.Row{bytes.Repeat([]byte("b"), inlineValueBytes+1)}, nil, &there)
+	ours := mustEncode(t, f, sql.Row{bytes.Repeat([]byte("a"), field.MaxInlineBytes+1)}, nil, &here)
+	theirs := mustEncode(t, f, sql.Row{bytes.Repeat([]byte("b"), field.MaxInlineBytes+1)}, nil, &there)
 	mustEncode(t, f, mustDecode(t, d, ours, &here), ours.Blobs(), &here)
 	if len(here.data) != 1 {
 		t.Error("a held blob was uploaded again")

@@ -1,14 +1,13 @@
 package row
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 // Strip returns a stored row without the fields of the columns that f lacks, and without their blobs.
@@ -20,31 +19,21 @@ func (f *Format) Strip(stored kv.Value) (kv.Value, error) {
 		blobs    []base.BlobRef
 		stripped bool
 	)
-	for in := codec.NewReader(fields); in.Len() > 0; {
-		start := len(fields) - in.Len()
-		tag, blob := in.Uvarint(), uint64(0)
-		wire := tag & (1<<wireBits - 1)
-		switch wire {
-		case wireNumber:
-			in.Uvarint()
-		case wireBytes:
-			in.Bytes()
-		case wireBlob:
-			blob = in.Uvarint()
-		}
+	for len(fields) > 0 {
+		one, size := field.Read(fields)
 		switch {
-		case in.Err() != nil:
-			return nil, fmt.Errorf("malformed row: %w", in.Err())
-		case wire == wireBlob && blob >= uint64(len(refs)):
+		case size == 0:
+			return nil, fmt.Errorf("malformed row: %w", field.ErrTruncated)
+		case one.Wire() == field.Blob && uint64(one.Number) >= uint64(len(refs)):
 			return nil, errors.New("malformed row: a field has no blob")
-		case !f.has(tag >> wireBits):
+		case !f.has(one.ID()):
 			stripped = true
-		case wire == wireBlob:
-			data = binary.AppendUvarint(binary.AppendUvarint(data, tag), uint64(len(blobs)))
-			blobs = append(blobs, refs[blob])
+		case one.Wire() == field.Blob:
+			data, blobs = field.AppendBlob(data, blobs, ColumnID(one.ID()), refs[one.Number])
 		default:
-			data = append(data, fields[start:len(fields)-in.Len()]...)
+			data = append(data, fields[:size]...)
 		}
+		fields = fields[size:]
 	}
 	if !stripped {
 		return nil, nil

@@ -3,6 +3,8 @@ package sortkey
 import (
 	"slices"
 	"unicode/utf8"
+
+	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
 
 // asciiUnits has what each ASCII character adds to a key. That is well defined only in a collation
@@ -39,12 +41,12 @@ func (t *asciiUnits) appendKey(dst []byte, s string) (_ []byte, isASCII bool) {
 			return nil, false
 		}
 	}
-	dst = append(slices.Grow(dst, maxASCIIUnitBytes*len(s)+2), tagList)
+	dst = append(slices.Grow(dst, maxASCIIUnitBytes*len(s)+2), keypart.List)
 	room, end := dst[:cap(dst)], len(dst)
 	for i := range len(s) {
 		unit := &t[s[i]]
 		*(*[maxASCIIUnitBytes]byte)(room[end:]) = unit.bytes
 		end += int(unit.size)
 	}
-	return append(room[:end], endOfList), true
+	return append(room[:end], keypart.EndOfList), true
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"vitess.io/vitess/go/mysql/collations"
 	"vitess.io/vitess/go/mysql/collations/colldata"
+
+	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
 
 // Collation is a collation that weighs whole strings, as the Unicode Collation Algorithm does. A character
@@ -193,18 +195,18 @@ func (c *Collation) appendUnits(dst []byte, w weights) []byte {
 		if c.pads {
 			dst = padder.append(dst, uint32(w.at(i)))
 		} else {
-			dst = appendUnit(dst, uint32(w.at(i)))
+			dst = keypart.AppendUnit(dst, uint32(w.at(i)))
 		}
 	}
 	return dst
 }
 
 func (c *Collation) appendKey(dst []byte, w weights) []byte {
-	dst = c.appendUnits(append(dst, tagList), w)
+	dst = c.appendUnits(append(dst, keypart.List), w)
 	if c.pads {
-		dst = appendUnit(dst, uint32(c.space)+1)
+		dst = keypart.AppendUnit(dst, uint32(c.space)+1)
 	}
-	return append(dst, endOfList)
+	return append(dst, keypart.EndOfList)
 }
 
 // Equal strings need not have equal prefixes: the first five characters of 'Straße' and 'Strasse' differ.
@@ -263,14 +265,14 @@ func (c *Collation) firstWeights(s string, n int) weights {
 // locatePrefix surrounds the keys, in an index on a prefix, of the strings that have the same first primary weights as s.
 func (c *Collation) locatePrefix(s string, prefix int) (below, above []byte) {
 	first := c.trim(c.firstWeights(s, prefix))
-	start := slices.Clip(c.appendUnits([]byte{tagList}, first))
+	start := slices.Clip(c.appendUnits([]byte{keypart.List}, first))
 	switch {
 	case len(first) == 2*prefix:
-		return start, appendUnit(start, math.MaxUint32)
+		return start, keypart.AppendUnit(start, math.MaxUint32)
 	case c.pads:
-		return appendUnit(start, uint32(c.space)), appendUnit(start, uint32(c.space)+3)
+		return keypart.AppendUnit(start, uint32(c.space)), keypart.AppendUnit(start, uint32(c.space)+3)
 	}
-	return start, appendUnit(start, 1) // only the end of the list, or another level, follows
+	return start, keypart.AppendUnit(start, 1) // only the end of the list, or another level, follows
 }
 
 // HasWholeStringKeys reports whether the keys of a type are made by a Collation. Those of an ENUM or a SET are numbers.

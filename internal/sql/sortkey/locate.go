@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/partial"
+	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
 
 // Locate finds where v falls among the column's values. It may be of any type,
@@ -51,9 +52,9 @@ func (c Codec) gapAt(t time.Time) []byte {
 	hasPartial := ok && (c.typ.Type() == sqltypes.Date || column.Precision() <= partial.MaxDigits)
 	switch {
 	case partial.Rank(t) > 0 && !hasPartial:
-		return appendInt(nil, t.UnixMicro()+1)
+		return keypart.AppendInt(nil, t.UnixMicro()+1)
 	case partial.Rank(t) == 0 && hasPartial && t.Add(partial.MaxRank*time.Microsecond).Month() != t.Month():
-		return appendInt(nil, t.Truncate(time.Second).Add(time.Second).UnixMicro()-partial.MaxRank)
+		return keypart.AppendInt(nil, t.Truncate(time.Second).Add(time.Second).UnixMicro()-partial.MaxRank)
 	}
 	return nil
 }
@@ -174,7 +175,7 @@ func locateAmongIntegers(d *apd.Decimal) (below, above []byte, err error) {
 	}
 	switch {
 	case whole.IsInt64():
-		below = appendInt(nil, whole.Int64())
+		below = keypart.AppendInt(nil, whole.Int64())
 	case whole.IsUint64():
 		below = AppendUint(nil, whole.Uint64())
 	case d.Negative:

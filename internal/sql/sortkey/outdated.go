@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
 
 // An outdated index is in a collation that weighs whole strings, but was made when every character had
@@ -116,7 +117,7 @@ func (c Codec) Spellings(ctx context.Context, v any, prefix, among int) (found [
 	if !ok {
 		return nil, err
 	}
-	key := []byte{tagList}
+	key := []byte{keypart.List}
 	given := c.appendString(nil, s, prefix)
 	take := func(start []byte, single bool) {
 		found = append(found, Stretch{start, kv.PrefixEnd(start), single, !bytes.HasPrefix(given, start)})
@@ -155,12 +156,12 @@ func (c Codec) Spellings(ctx context.Context, v any, prefix, among int) (found [
 		}
 		slices.Sort(others)
 		for _, unit := range slices.Compact(others) {
-			takeAll(appendUnit(key, unit))
+			takeAll(keypart.AppendUnit(key, unit))
 		}
 		if ended {
 			return found, nil
 		}
-		key, remainders = appendUnit(key, c.shifted(own)), following
+		key, remainders = keypart.AppendUnit(key, c.shifted(own)), following
 	}
 	takeAll(key)
 	return found, nil

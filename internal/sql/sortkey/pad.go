@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
 
 // A PAD SPACE collation compares strings as if each went on with spaces for ever.
@@ -72,14 +74,14 @@ func (p *padder) append(dst []byte, weight uint32) []byte {
 		shift = 2
 	}
 	for ; p.spaces > 0; p.spaces-- {
-		dst = appendUnit(dst, p.space+shift)
+		dst = keypart.AppendUnit(dst, p.space+shift)
 	}
-	return appendUnit(dst, weight+shift)
+	return keypart.AppendUnit(dst, weight+shift)
 }
 
 func (c Codec) appendPadded(dst []byte, s string, prefix int) []byte {
 	padder := padder{space: uint32(c.weigh(' '))}
-	dst = append(dst, tagList)
+	dst = append(dst, keypart.List)
 	for weight := range c.weights(s, prefix) {
 		dst = padder.append(dst, weight)
 	}
@@ -89,36 +91,20 @@ func (c Codec) appendPadded(dst []byte, s string, prefix int) []byte {
 // endList appends what follows the last character of a string.
 func (c Codec) endList(dst []byte) []byte {
 	if c.pads {
-		dst = appendUnit(dst, uint32(c.weigh(' '))+1)
+		dst = keypart.AppendUnit(dst, uint32(c.weigh(' '))+1)
 	}
-	return append(dst, endOfList)
+	return append(dst, keypart.EndOfList)
 }
 
 // locateLoosely surrounds the strings that have the same first word as s. Only
 // among those does padding change the order.
 func (c Codec) locateLoosely(s string, prefix int) (below, above []byte) {
-	space, word := uint32(c.weigh(' ')), []byte{tagList}
+	space, word := uint32(c.weigh(' ')), []byte{keypart.List}
 	for weight := range c.weights(s, prefix) {
 		if weight <= space {
 			break
 		}
-		word = appendUnit(word, weight)
+		word = keypart.AppendUnit(word, weight)
 	}
-	return append(word[:len(word):len(word)], endOfList), appendUnit(word, space+1)
-}
-
-// ComparePadded orders two strings as their keys would, in a type that Pads.
-func (c Codec) ComparePadded(a, b string) (order int) {
-	space := uint32(c.weigh(' '))
-	for order == 0 && (a != "" || b != "") {
-		x, y := space, space
-		if a != "" {
-			x, a = c.next(a)
-		}
-		if b != "" {
-			y, b = c.next(b)
-		}
-		order = cmp.Compare(x, y)
-	}
-	return order
+	return append(word[:len(word):len(word)], keypart.EndOfList), keypart.AppendUnit(word, space+1)
 }

@@ -6,7 +6,6 @@ package sortkey
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
@@ -16,7 +15,20 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/partial"
+	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
+
+// Positions between parts, for the ends of ranges.
+const BelowNull, AboveNull, AboveAll = keypart.BelowNull, keypart.AboveNull, keypart.AboveAll
+
+// AppendUint appends the part for an unsigned integer.
+func AppendUint(dst []byte, v uint64) []byte { return keypart.AppendUint(dst, v) }
+
+// Cut is keypart.Cut.
+func Cut(key []byte) (part, rest []byte) { return keypart.Cut(key) }
+
+// Integer is keypart.Integer.
+func Integer(part []byte) (v uint64, ok bool) { return keypart.Integer(part) }
 
 // family is a group of types whose values share one encoding. An encoding
 // covers the whole family, so a bound need not fit the column it is compared with.
@@ -84,24 +96,21 @@ func (c Codec) Reversible() bool { return c.family == integers || c.family == co
 func (c Codec) Append(ctx context.Context, dst []byte, v any, prefix int) ([]byte, error) {
 	switch v := v.(type) {
 	case nil:
-		return append(dst, tagNull), nil
+		return append(dst, keypart.Null), nil
 	case string:
 		return c.appendString(dst, v, prefix), nil
 	case []byte:
 		return c.appendString(dst, encodings.BytesToString(v), prefix), nil
 	case float32:
-		return appendFloat(dst, float64(v)), nil
+		return keypart.AppendFloat(dst, float64(v)), nil
 	case float64:
-		return appendFloat(dst, v), nil
+		return keypart.AppendFloat(dst, v), nil
 	case *apd.Decimal:
-		return appendDecimal(dst, v), nil
+		return keypart.AppendDecimal(dst, v), nil
 	case time.Time:
-		if rank := partial.Rank(v); rank > 0 { // it takes one of the month's last microseconds, which its column cannot have
-			return appendInt(dst, v.UnixMicro()-int64(partial.MaxRank-rank)), nil
-		}
-		return appendInt(dst, v.UnixMicro()), nil
+		return keypart.AppendDatetime(dst, v.UnixMicro(), partial.Rank(v)), nil
 	case types.Timespan:
-		return appendInt(dst, int64(v)), nil
+		return keypart.AppendInt(dst, int64(v)), nil
 	case sql.AnyWrapper:
 		unwrapped, err := v.UnwrapAny(ctx)
 		if err != nil {
@@ -118,13 +127,13 @@ func (c Codec) Append(ctx context.Context, dst []byte, v any, prefix int) ([]byt
 func appendAnyInt(dst []byte, v any) ([]byte, bool) {
 	switch v := v.(type) {
 	case int8:
-		return appendInt(dst, int64(v)), true
+		return keypart.AppendInt(dst, int64(v)), true
 	case int16:
-		return appendInt(dst, int64(v)), true
+		return keypart.AppendInt(dst, int64(v)), true
 	case int32:
-		return appendInt(dst, int64(v)), true
+		return keypart.AppendInt(dst, int64(v)), true
 	case int64:
-		return appendInt(dst, v), true
+		return keypart.AppendInt(dst, v), true
 	case uint8:
 		return AppendUint(dst, uint64(v)), true
 	case uint16:
@@ -137,31 +146,21 @@ func appendAnyInt(dst []byte, v any) ([]byte, bool) {
 	return nil, false
 }
 
-func appendFloat(dst []byte, f float64) []byte {
-	magnitude := int64(math.Float64bits(math.Abs(f)))
-	if f < 0 {
-		return appendInt(dst, -magnitude)
-	}
-	return appendInt(dst, magnitude)
-}
-
 func (c Codec) appendString(dst []byte, s string, prefix int) []byte {
 	if c.whole != nil && !c.outdated {
 		return c.whole.appendKeyOf(dst, c.whole.cut(s, prefix))
 	} else if c.pads {
 		return c.appendPadded(dst, s, prefix)
+	} else if c.runes == nil {
+		return keypart.AppendBytes(dst, s, prefix)
 	}
 	if prefix == 0 {
 		prefix = len(s)
 	}
-	dst = append(dst, tagList)
+	dst = append(dst, keypart.List)
 	for ; len(s) > 0 && prefix > 0; prefix-- {
-		weight, size := uint32(s[0]), 1
-		if c.runes != nil {
-			r, n := c.runes.NextRune(s)
-			weight, size = uint32(c.weigh(r)), max(n, 1)
-		}
-		dst, s = appendUnit(dst, weight), s[size:]
+		r, size := c.runes.NextRune(s)
+		dst, s = keypart.AppendUnit(dst, uint32(c.weigh(r))), s[max(size, 1):]
 	}
-	return append(dst, endOfList)
+	return append(dst, keypart.EndOfList)
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"pgregory.net/rapid"
+
+	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
 
 func anyDecimal() *rapid.Generator[*apd.Decimal] {
@@ -52,7 +54,7 @@ func checkOrder[T any](t *testing.T, typ sql.Type, values *rapid.Generator[T]) {
 			want, err = typ.Compare(ctx, fmt.Sprintf("%-4s", a), fmt.Sprintf("%-4s", b))
 			below, above, _ := c.Unpadded().Locate(ctx, a, 0)
 			old, _ := c.Unpadded().Append(ctx, nil, b, 0)
-			if c.ComparePadded(a.(string), b.(string)) != want || want <= 0 && bytes.Compare(old, below) < 0 || want >= 0 && bytes.Compare(old, above) >= 0 {
+			if c.compare(a.(string), b.(string)) != want || want <= 0 && bytes.Compare(old, below) < 0 || want >= 0 && bytes.Compare(old, above) >= 0 {
 				t.Fatalf("%q and %q compare %d, but the second's unpadded key is %x, and the first is at %x..%x", a, b, want, old, below, above)
 			}
 		}
@@ -125,24 +127,12 @@ func TestLocateAFractionAmongIntegers(t *testing.T) {
 			n = int64(near) + n%2
 		}
 		below, above, _ := c.Locate(context.Background(), bound, 0)
-		part, order := appendInt(nil, n), apd.New(n, 0).Cmp(bound)
+		part, order := keypart.AppendInt(nil, n), apd.New(n, 0).Cmp(bound)
 		if (bytes.Compare(part, below) < 0) != (order < 0) || (bytes.Compare(part, above) >= 0) != (order > 0) {
 			t.Fatalf("%v is located at %x..%x, and %d is %x", bound, below, above, n, part)
 		}
 		if got, ok := Integer(part); !ok || int64(got) != n {
 			t.Fatalf("%d came back as %d", n, int64(got))
-		}
-	})
-}
-
-func FuzzCut(f *testing.F) {
-	f.Add([]byte{tagList, 0xff, 1})
-	f.Add(appendInt(appendDecimal(nil, apd.New(-15, -1)), -300))
-	f.Fuzz(func(t *testing.T, key []byte) {
-		part, rest := Cut(key)
-		Integer(part)
-		if len(part) > 0 && !bytes.Equal(append(part[:len(part):len(part)], rest...), key) {
-			t.Fatalf("%x was cut into %x and %x", key, part, rest)
 		}
 	})
 }

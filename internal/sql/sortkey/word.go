@@ -1,12 +1,16 @@
 package sortkey
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/varvedb/varve/internal/sql/value/keypart"
+)
 
 // AppendWord appends the part for a word: a text that has no spaces, and so needs no padding.
 // The parts of the words that begin with it then begin with its Stem.
 func (c Codec) AppendWord(dst []byte, word string) []byte {
 	if c.pads && c.whole != nil {
-		return append(appendWeights(append(dst, tagList), c.whole.weigh(word)), endOfList)
+		return append(appendWeights(append(dst, keypart.List), c.whole.weigh(word)), keypart.EndOfList)
 	}
 	c.pads = false
 	return c.appendString(dst, word, 0)
@@ -14,7 +18,7 @@ func (c Codec) AppendWord(dst []byte, word string) []byte {
 
 func appendWeights(dst []byte, w weights) []byte {
 	for i := 0; i < len(w); i += 2 {
-		dst = appendUnit(dst, uint32(w.at(i)))
+		dst = keypart.AppendUnit(dst, uint32(w.at(i)))
 	}
 	return dst
 }
@@ -40,8 +44,8 @@ func BeginsWith(word, start []byte) bool {
 // cutLevelOfUnits splits units at the weight 0, which ends a level, or at the end of the list.
 func cutLevelOfUnits(units []byte) (level, rest []byte) {
 	const zeroWeight = 0x01
-	for n := 0; n < len(units); n += unitLength(units[n]) {
-		if units[n] == endOfList || units[n] == zeroWeight {
+	for n := 0; n < len(units); n += keypart.UnitLength(units[n]) {
+		if units[n] == keypart.EndOfList || units[n] == zeroWeight {
 			return units[:n], units[n+1:]
 		}
 	}

@@ -22,4 +22,10 @@
 // them in the batch's Arena. Whoever needs a value for longer, as a sort, a hash table or a variable does,
 // calls Arena.Keep or Value.Clone. The string that Value.Text returns is borrowed in the same way.
 // With the tag invariants, an Arena overwrites its bytes when it is reset, so that tests notice a breach.
+//
+// # Stored forms
+//
+// EncodeRow, Decoder and AppendKey write and read rows and keys, whose formats are in the packages field and keypart.
+// catalog.Column.ValueType gives a column's Type, and row.Box and row.Unbox convert to and from boxed values.
+// journal/unboxed-values.md has the layouts that were measured.
 package value
