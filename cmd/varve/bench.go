@@ -49,7 +49,8 @@ among those of "transactions", and are also reported apart. Only sales with an i
     autocommit  do so outside a transaction
     load        read the whole photo with no lock, as an ORM does, and then like it
     lock        lock the photo as a sale does, and then like it
-    decline     lock it so, and leave it as it is
+    balance     like it, and then read its owner's balance with no lock
+    decline     lock it as a sale does, and leave it as it is
     count       a sale that adds one to the counter, and then reads it
     rollback    a sale that is rolled back, and made again
 

@@ -32,6 +32,8 @@ const (
 	LoadedLike Writer = "load"
 	// LockedLike first locks the photo, with the same statement as a sale.
 	LockedLike Writer = "lock"
+	// CuriousLike then reads, with no lock, the balance of the photo's owner, which each of its sales changes.
+	CuriousLike Writer = "balance"
 	// Decline locks the photo as a sale does, and leaves it as it is.
 	Decline Writer = "decline"
 	// CountedSale is a sale that adds one to the counter, and then reads it.
@@ -42,16 +44,17 @@ const (
 	batch Writer = "batch"
 )
 
-var allWriters = []Writer{Like, AutocommitLike, LoadedLike, LockedLike, Decline, CountedSale, RepeatedSale}
+var allWriters = []Writer{Like, AutocommitLike, LoadedLike, LockedLike, CuriousLike, Decline, CountedSale, RepeatedSale}
 
 const (
 	batchPhotos = 10
 
-	addLikes    = "ALTER TABLE photos ADD COLUMN likes BIGINT NOT NULL DEFAULT 0, ADD COLUMN liked DATETIME(6)"
-	createVisit = "CREATE TABLE IF NOT EXISTS visits (id BIGINT PRIMARY KEY, customer BIGINT NOT NULL)"
-	insertVisit = "INSERT INTO visits (id, customer) VALUES (?, ?)"
-	loadPhoto   = "SELECT owner, price, title, sold, likes, liked FROM photos WHERE id = ?"
-	likePhoto   = "UPDATE photos SET likes = likes + 1, liked = NOW(6) WHERE id = ?"
+	addLikes      = "ALTER TABLE photos ADD COLUMN likes BIGINT NOT NULL DEFAULT 0, ADD COLUMN liked DATETIME(6)"
+	createVisit   = "CREATE TABLE IF NOT EXISTS visits (id BIGINT PRIMARY KEY, customer BIGINT NOT NULL)"
+	insertVisit   = "INSERT INTO visits (id, customer) VALUES (?, ?)"
+	loadPhoto     = "SELECT owner, price, title, sold, likes, liked FROM photos WHERE id = ?"
+	selectBalance = "SELECT name, balance FROM accounts WHERE id = ?"
+	likePhoto     = "UPDATE photos SET likes = likes + 1, liked = NOW(6) WHERE id = ?"
 
 	duplicateColumn = 1060
 )
@@ -153,6 +156,9 @@ func (r *run) recordVisit(c *conn, t *tenant, tx transaction) (err error) {
 	case tx.writer != Decline:
 		err = c.changeOne(likePhoto, r.photoKey(tx.photoID))
 	}
+	if err == nil && tx.writer == CuriousLike {
+		err = r.readBalance(c, t, r.photo(tx.photoID).owner)
+	}
 	if err != nil {
 		return err
 	}
@@ -171,6 +177,18 @@ func (r *run) loadPhoto(c *conn, t *tenant, id int64) error {
 	}
 	return errors.Join(r.checkPhoto(id, p),
 		t.counts[id].check("sales of photo", id, leastSold, sold), t.likes[id].check("likes of photo", id, leastLikes, likes))
+}
+
+func (r *run) readBalance(c *conn, t *tenant, id int64) error {
+	var name string
+	var balance int64
+	least := t.revenue[id].Load()
+	if err := c.get(selectBalance, id, &name, &balance); err != nil {
+		return err
+	} else if name != r.accountName(id) || balance < least {
+		return wrong("account %d is %q and holds %d, though it had earned %d", id, name, balance, least)
+	}
+	return nil
 }
 
 func (r *run) likeAll(c *conn, ids []int64) error {
