@@ -33,7 +33,7 @@ Either form needs a new segment format, and so does nothing until an upgrade is 
 - **Successors compare no dates.** The lead is at most a quarter of the shortest lease that the database could come under, which may be the shared log's. An earlier release is therefore a safe successor.
 - **Shared wake-ups.** The commits of 2 ms get consecutive microseconds and one channel, and the log has one timer. A commit waits for its date first and for the store second, so it is usually woken once.
 - **Readers do not trust that timer.** On a busy machine it is late, so a reader looks at the monotonic clock itself. With no lead, that is skipped.
-- **The lead** is the 92nd percentile of the last 256 segments' waits, and 250 ms at most. That is a first choice, not a tuned one: it must be under the 99th to leave the commits' p99 alone.
+- **The lead** was the 92nd percentile of the last 256 segments' waits, and 250 ms at most. That was a first choice. It is [now the 40th](a-shorter-lead.md).
 - **It is on** while 50 read-only transactions a second, and one in 200 of all transactions, meet a commit that is not visible. A lead removes the waits that called for it,
   so what is counted is the reads that *would* have waited. It is off while [waits that it lengthens](#one-stray-wait-ended-the-lead) are frequent, and for 2 s after.
 

@@ -31,9 +31,9 @@ const (
 	dateGrain = 2 * time.Millisecond
 	// LongestLead bounds what a store that is in trouble can cost the commits that it does take quickly.
 	LongestLead = 250 * time.Millisecond
-	// The lead is the leadPercentile of the waits of the last leadSamples segments. It is below
-	// the 99th so that the slowest commits, which clients judge by, are no slower.
-	leadPercentile, leadSamples = 92, 256
+	// The lead is the leadPercentile of the waits of the last leadSamples segments. A reader of a busy row waits only
+	// for the rest of a segment that is later than that. A longer lead would spare it those few milliseconds, at the cost of every commit.
+	leadPercentile, leadSamples = 40, 256
 	// A late segment holds up every read on a replica, and not just those of its rows. So for replicaMemory after one, fewer may be late.
 	replicaPercentile, replicaMemory = 97, 2 * time.Second
 
