@@ -198,6 +198,7 @@ seasons:
 # Measurements in virtual time, at their smallest sizes. They print tables, and fail on an error or a broken invariant.
 surveys:
 	$(GO_TEST) -count=1 -timeout 1h -v ./internal/txn -run '^TestSurvey' -survey 1
+	go test -tags gms_pure_go,survey -count=1 -timeout 1h -v ./internal/lab/bench/fernleaf -run ^TestSurvey
 	$(GO_TEST) -count=1 -timeout 1h -v ./internal/engine/db -run '^TestScale$$' -scale.mb 100
 	$(GO_TEST) -count=1 -timeout 1h -v ./internal/engine/gc -run '^Test(Scale|Peak)$$' -scale.gb 100 -peak.retentions 1
 

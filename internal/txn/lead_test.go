@@ -233,9 +233,10 @@ func TestOnlyFrequentObjectionsEndTheLead(t *testing.T) {
 		opts     Options
 		wantLead bool
 	}{
-		"three meet at a row now and then": {3, 3 * time.Second, Options{}, true},
-		"a named lock each second":         {1, time.Second, underPermit, true},
-		"a named lock all the time":        {1, ms, underPermit, false},
+		"three meet at a row now and then":                        {3, 3 * time.Second, Options{}, true},
+		"three queue at a row, though its other writers need not": {3, ms, Options{LockedReads: true}, true},
+		"a named lock each second":                                {1, time.Second, underPermit, true},
+		"a named lock all the time":                               {1, ms, underPermit, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inSlowWorld(t, func(w *world) {

@@ -89,7 +89,7 @@ func (t *Txn) excuseOwnInsert(ctx context.Context, writes *writeSet, key []byte,
 
 func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
 	t.scheduler.NoteShown(key, access)
-	if access.Explicit || t.Pipelined() {
+	if access.Explicit || t.Pipelined() && access.Mode != Plain {
 		access.Ignored = 0
 	}
 	read := t.reads.point(key)
@@ -163,7 +163,7 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 	}
 	span, fetchedAt, ignored := t.spanOf(key), t.snap.Seq(), access.Ignored
 	if access = t.scheduler.Escalated(span, access); access.Mode == Plain {
-		err = t.awaitPlainRead(ctx, span)
+		err = t.awaitPlainRead(ctx, span, access)
 	} else {
 		t.scheduler.NoteFound(value)
 		err = t.lockToRead(ctx, span, access)

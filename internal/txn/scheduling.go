@@ -41,6 +41,13 @@ func (v view) HasRead(span kv.Span) bool {
 	return v.t.reads.overlaps(span)
 }
 
+func (v view) Undurable(key kv.Span, unused Parts) (changing, shown bool) {
+	recent, visible := &v.t.m.recent, v.t.m.db.Visible()
+	last := recent.load().last
+	changing = recent.lastChange(shownRead{span: key, anyWrite: true}, visible, last) != 0
+	return changing, changing && recent.lastChange(shownRead{span: key, unused: unused}, visible, last) != 0
+}
+
 func (v view) Schema() (_ contention.SchemaID, current bool) {
 	schema := v.t.m.schema.Load()
 	return schema, schema == nil || v.t.seen >= schema.since
@@ -147,11 +154,11 @@ func (t *Txn) lockToWrite(ctx context.Context, span kv.Span) error {
 }
 
 // awaitPlainRead lets the scheduler queue for a key that the transaction is likely to write next.
-func (t *Txn) awaitPlainRead(ctx context.Context, span kv.Span) error {
+func (t *Txn) awaitPlainRead(ctx context.Context, span kv.Span, access Access) error {
 	if t.opts.Neutral {
 		return nil
 	}
-	advance, err := t.scheduler.AnticipateWrite(ctx, span)
+	advance, err := t.scheduler.AnticipateWrite(ctx, span, access)
 	if err != nil || !advance {
 		return err
 	}

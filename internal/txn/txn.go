@@ -294,8 +294,9 @@ func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 		return nil
 	}
 	began := time.Now()
-	if !t.ended && seq > t.m.source.Visible() && t.scheduler.StoreWaitBegan(began) {
-		t.m.objectToLead(began) // a row that takes one commit for each wait would lose a quarter of its turns to it
+	// A row that takes one commit for each wait would lose a tenth of its turns to a lead. With LockedReads, most of its writers do not wait.
+	if !t.ended && seq > t.m.source.Visible() && t.scheduler.StoreWaitBegan(began) && !t.opts.LockedReads {
+		t.m.objectToLead(began)
 	}
 	defer t.scheduler.StoreWaitEnded(began)
 	ctx, cancel := t.withStoreTimeout(ctx)

@@ -22,6 +22,7 @@ import (
 	"github.com/varvedb/varve/internal/tenant/hosting"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // NewEngine returns an engine on a new, perfect store in memory. Root has no password.
@@ -47,8 +48,14 @@ func NewColdEngine(t testing.TB) (*session.Engine, *hosting.Node) {
 // NewEngineIn is NewEngineOn for a node with other limits than the usual.
 func NewEngineIn(t testing.TB, env *db.Env) (*session.Engine, *hosting.Node) {
 	t.Helper()
-	host, cache := newNode(t, env)
-	return newEngine(t, host, cache, session.Cluster{}), host
+	return NewEngineWith(t, env, dbtest.Unpaced(), "")
+}
+
+// NewEngineWith is NewEngineIn for databases with other options, such as a real node's pace and lease, and with a level for hot rows.
+func NewEngineWith(t testing.TB, env *db.Env, options db.Options, level hotrows.Level) (*session.Engine, *hosting.Node) {
+	t.Helper()
+	host, cache := newNode(t, env, options)
+	return newEngineAt(t, host, cache, session.Cluster{}, level), host
 }
 
 // NewForwardingEngine is NewEngineOn for two nodes, of which the second owns every database.
@@ -71,7 +78,7 @@ func NewEnginesBetween(t testing.TB, bucket objstore.Bucket, near, far *rpc.Netw
 
 func newEnginePair(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Host) tenant.Host, near, far *rpc.Network) (front, owner *session.Engine, _ *hosting.Node) {
 	t.Helper()
-	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
+	host, cache := newNode(t, dbtest.NewEnv(t, bucket), dbtest.Unpaced())
 	owner = newEngine(t, wrap(host), cache, session.Cluster{Peers: far, Limits: forward.Limits{Sessions: 1000, RequestBytes: 64 << 20}})
 	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near, Locate: func(base.DatabaseID) rpc.ID { return far.Self() }}), owner, host
 }
@@ -86,9 +93,8 @@ func (a Absent) Open(_ context.Context, id base.DatabaseID) (*txn.Manager, error
 	return nil, &base.Elsewhere{DB: id, Node: string(a.Owner)}
 }
 
-func newNode(t testing.TB, env *db.Env) (*hosting.Node, *system.Cache) {
+func newNode(t testing.TB, env *db.Env, options db.Options) (*hosting.Node, *system.Cache) {
 	t.Helper()
-	options := dbtest.Unpaced()
 	options.Sizes.Partition = catalog.Partition
 	host := hosting.New(hosting.Config{Env: env, Options: options})
 	t.Cleanup(host.Close)
@@ -107,8 +113,12 @@ func newNode(t testing.TB, env *db.Env) (*hosting.Node, *system.Cache) {
 const WorkBytes = 256 << 20
 
 func newEngine(t testing.TB, host tenant.Host, cache *system.Cache, cluster session.Cluster) *session.Engine {
+	return newEngineAt(t, host, cache, cluster, "")
+}
+
+func newEngineAt(t testing.TB, host tenant.Host, cache *system.Cache, cluster session.Cluster, level hotrows.Level) *session.Engine {
 	engine := session.NewEngine(session.Config{
-		Host: host, System: cache, Cluster: cluster, ReplayBytes: 16 << 20, WorkBytes: WorkBytes,
+		HotRows: level, Host: host, System: cache, Cluster: cluster, ReplayBytes: 16 << 20, WorkBytes: WorkBytes,
 		Spill:  spill.Open(t.TempDir(), 16*WorkBytes),
 		Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})

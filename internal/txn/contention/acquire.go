@@ -73,7 +73,7 @@ func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error
 	if r.NoWait && s.HasLeaderIn(span) {
 		return lock.ErrLocked
 	}
-	r.Follows = s.mayFollow(r)
+	r.Follows, r.Jumps, r.Brief = s.mayFollow(r), s.holdsUpChain(r), s.isBrief()
 	if err := s.noteLock(ctx, r); err != nil {
 		return err
 	}
@@ -129,6 +129,9 @@ func (s *Scheduler) Secure(ctx context.Context, span kv.Span, existed bool) erro
 	}
 	return s.Lock(ctx, span, Access{Mode: Update, Explicit: true})
 }
+
+// isBrief reports whether a request is the first of a transaction that waits for no client.
+func (s *Scheduler) isBrief() bool { return s.opts.OneShot && s.locks.Count() == 0 }
 
 func (s *Scheduler) acquireOrDefer(ctx context.Context, r lock.Request) error {
 	read := s.txn.HasRead(r.Span)

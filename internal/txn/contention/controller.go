@@ -8,11 +8,12 @@ import (
 
 // Controller is what the schedulers of one database share: the lock table, and what they have learned of its traffic.
 type Controller struct {
-	locks     lock.Table
-	heat      heat
-	admission admission
-	hotRows   hotRows
-	keyWaits  keyWaits
+	locks      lock.Table
+	turnstiles lock.Table
+	heat       heat
+	admission  admission
+	hotRows    hotRows
+	keyWaits   keyWaits
 
 	overdue     atomic.Int32 // transactions that have long been waiting for memory or for an upload
 	predictions atomic.Uint64
@@ -20,7 +21,7 @@ type Controller struct {
 
 // Init must come before any other use. Admission control calls commits to learn how many transactions have been appended.
 func (c *Controller) Init(d lock.Database, commits func() uint64) {
-	c.locks.Database, c.admission.commits = d, commits
+	c.locks.Database, c.turnstiles.Database, c.admission.commits = d, d, commits
 }
 
 // Hurry lets the statements that have these urgencies pass all others, until calm is called.

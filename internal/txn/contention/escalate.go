@@ -74,6 +74,7 @@ func (s *Scheduler) Restart() {
 		return
 	}
 	s.loseWaits()
+	s.leaveTurnstile()
 	s.assignBlame()
 	s.drawOutline()
 	if s.restarts >= restartsBeforeNonPreemptible {

@@ -105,44 +105,75 @@ func (s *Scheduler) Uncontested(span kv.Span) bool {
 // AnticipateWrite comes before a plain read of one key. It queues for the key if
 // that is hot, and briefly if another is about to change it. It reports whether
 // the key was in demand, in which case the reader had better move to the newest snapshot.
-func (s *Scheduler) AnticipateWrite(ctx context.Context, span kv.Span) (advance bool, _ error) {
-	const gracesToWait = 10 // for a hot key, whose reader would have to wait at its write anyway
-
+func (s *Scheduler) AnticipateWrite(ctx context.Context, span kv.Span, access Access) (advance bool, _ error) {
 	if s.txn.HasRead(span) || s.optimistic || s.stale() {
 		return false, nil // no wait could change the answer
 	}
-	heat := &s.shared.heat
 	g := guess{hash: xxh3.Hash(span.Start)}
-	g.hot = heat.hot(g.hash)
+	g.hot = s.shared.heat.hot(g.hash)
+	if s.opts.LockedReads && s.opts.Wary && !s.retrying && !g.hot {
+		_, g.hot = s.txn.Undurable(span, access.Unused) // without the lock it would fail again
+	}
 	if !g.hot && !s.locks.Obstructed(span, lock.Shared) {
 		s.remember(g)
 		return false, nil
 	}
+	if s.opts.LockedReads && s.readsWithoutWaiting(span, access, g.hot) {
+		return true, nil
+	}
 	if g.hot && s.tryOptimism(span, true) {
 		return false, nil
 	}
-	// Unless the key is hot, only wait. If each such reader held it in turn, those
-	// who came later would find it locked too, and the queue would never end.
-	r := lock.Request{Span: span, Mode: lock.Shared, Grip: lock.Soft, HolderTimeout: heat.grace()}
-	if g.hot {
-		r.Mode, r.Grace, r.HolderTimeout = lock.Exclusive, r.HolderTimeout, gracesToWait*r.HolderTimeout
-	}
-	r.Follows = s.mayFollow(r) && !s.opts.LockedReads // the guess may be wrong, and then the read must be durable
 	var err error
-	g.waited = !s.locks.TryAcquire(r)
-	if g.waited {
-		err = s.acquireOrShed(ctx, r)
-	}
-	if err == nil && g.hot && g.waited && s.passIfCrowded(span, true) {
+	g.waited, err = s.lockSoftly(ctx, span, g.hot)
+	switch {
+	case err == nil && g.hot && g.waited && s.passIfCrowded(span, true):
+		s.leaveTurnstile()
 		return true, nil
-	}
-	if err == nil {
+	case err == nil:
 		g.lockedAt = time.Now()
-	} else if !errors.Is(err, lock.ErrTimeout) {
-		return false, err
+	default:
+		s.leaveTurnstile()
+		if !errors.Is(err, lock.ErrTimeout) {
+			return false, err
+		}
 	}
 	s.remember(g)
 	return true, nil
+}
+
+// readsWithoutWaiting reports whether a plain read of a key that is in demand had better rely on a replay, with Options.LockedReads.
+func (s *Scheduler) readsWithoutWaiting(span kv.Span, access Access, hot bool) bool {
+	switch changing, shown := s.txn.Undurable(span, access.Unused); {
+	case shown && s.opts.Wary && !s.retrying:
+		return false
+	case changing && !shown && !s.opts.Wary:
+		return true // the row's writers change other parts, so a replay will give the same answer
+	}
+	return s.locks.Count() > 0 && (hot || s.isPiped(span)) // a long wait on a guess would hold up the rows that it has already
+}
+
+// lockSoftly queues for a key that is about to be read plainly.
+func (s *Scheduler) lockSoftly(ctx context.Context, span kv.Span, hot bool) (waited bool, _ error) {
+	const gracesToWait = 10 // for a hot key, whose reader would have to wait at its write anyway
+
+	// Unless the key is hot, only wait. If each such reader held it in turn, those
+	// who came later would find it locked too, and the queue would never end.
+	r := lock.Request{Span: span, Mode: lock.Shared, Grip: lock.Soft, HolderTimeout: s.shared.heat.grace()}
+	if hot {
+		r.Mode, r.Grace, r.HolderTimeout = lock.Exclusive, r.HolderTimeout, gracesToWait*r.HolderTimeout
+	}
+	r.Follows = s.mayFollow(r) && !s.opts.LockedReads // the guess may be wrong, and then the read must be durable
+	if hot && s.opts.LockedReads {
+		r.HolderTimeout = turnstileTimeout
+		if err := s.passTurnstile(ctx, span); err != nil {
+			return true, err
+		}
+	}
+	if s.locks.TryAcquire(r) {
+		return false, nil
+	}
+	return true, s.acquireOrShed(ctx, r)
 }
 
 func (s *Scheduler) remember(g guess) {
@@ -168,6 +199,9 @@ func (s *Scheduler) guessedRight(span kv.Span, contended bool) {
 	}
 	g, heat := s.guesses[i], &s.shared.heat
 	s.guesses = slices.Delete(s.guesses, i, i+1)
+	if g.hot {
+		s.leaveTurnstile()
+	}
 	if contended || g.waited || !s.txn.Valid() {
 		heat.warm(hash, hotScore)
 	} else {

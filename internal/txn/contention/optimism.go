@@ -102,9 +102,9 @@ func (c *crowds) slot(span kv.Span) (*atomic.Pointer[crowd], uint64) {
 	return &c[hash%uint64(len(c))], hash
 }
 
-func (c *crowds) note(span kv.Span) {
+func (c *crowds) note(span kv.Span, memory time.Duration) {
 	slot, hash := c.slot(span)
-	slot.Store(&crowd{hash, time.Now().Add(crowdMemory)})
+	slot.Store(&crowd{hash, time.Now().Add(memory)})
 }
 
 func (c *crowds) has(span kv.Span) bool {
@@ -126,7 +126,7 @@ func (s *Scheduler) tryOptimism(span kv.Span, reads bool) bool {
 		if !s.shared.locks.Crowded(span) {
 			return false
 		}
-		crowds.note(span)
+		crowds.note(span, crowdMemory)
 	}
 	kind := &s.shared.heat.writers
 	if reads {
@@ -147,7 +147,7 @@ func (s *Scheduler) NoteRebase(span kv.Span) {
 // noteStillCrowded hears that another has changed what the transaction read.
 func (s *Scheduler) noteStillCrowded(span kv.Span) {
 	if crowds := &s.shared.heat.crowds; s.optimism != nil && crowds.has(span) {
-		crowds.note(span)
+		crowds.note(span, crowdMemory)
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,12 +25,16 @@ import (
 // maxAmendments bounds the keys that one transaction considers handing on.
 const maxAmendments = 32
 
+// pipedMemory is how long a key counts as piped after it was last handed on. That must outlast a holder's wait for the store.
+const pipedMemory = time.Second
+
 // pipeline is a pipelined transaction's state.
 type pipeline struct {
 	amendments   []amendment
 	indexEntries []indexEntry
 	lockedReads  []lockedRead // in this attempt
 	shown        [8]uint64    // a Bloom filter of the keys that its client has read
+	holding      kv.Span      // the running statement's first key that is being handed from client to client
 	stopped      bool         // it takes no new leaders
 	renounced    bool         // it is rolling back, and takes no new followers
 }
@@ -115,21 +121,40 @@ func (p *pipeline) shownBit(hash uint64) (word *uint64, bit uint64) {
 	return &p.shown[hash/64%uint64(len(p.shown))], 1 << (hash % 64)
 }
 
+func (p *pipeline) hasShown(hash uint64) bool {
+	word, bit := p.shownBit(hash)
+	return *word&bit != 0
+}
+
 // isPiped reports whether span is a key that has lately been handed from client to client.
 func (s *Scheduler) isPiped(span kv.Span) bool {
 	return s.pipeline != nil && s.shared.heat.piped.has(span)
 }
 
+// holdsUpChain hears that a statement wants a key, and reports whether it has already asked for another that is piped. That one
+// stands still until the statement ends. If an update of ten such rows waited its turn at each, their queues would feed one another.
+func (s *Scheduler) holdsUpChain(r lock.Request) bool {
+	p, span := s.pipeline, r.Span
+	if p == nil || r.NoWait {
+		return false
+	}
+	if p.holding.Start == nil && s.isPiped(span) {
+		p.holding = span
+	}
+	return p.holding.Start != nil && !p.holding.Covers(span)
+}
+
 // HandOn retires the locks on what a pipelined transaction has amended, at the end of a statement that has succeeded.
 func (s *Scheduler) HandOn() {
 	p := s.pipeline
+	p.holding = kv.Span{}
 	s.ReclaimChanged()
 	for i := range p.amendments {
 		if a := &p.amendments[i]; !p.renounced && s.holdsAmended(a) {
 			s.offer(a)
 		}
 	}
-	if !p.renounced {
+	if !p.renounced && !s.retrying { // a replay needs no round trip to reach its write, and if it fails it never will
 		s.offerPredictions()
 	}
 }
@@ -143,18 +168,17 @@ func (s *Scheduler) holdsAmended(a *amendment) bool {
 func (s *Scheduler) offer(a *amendment) {
 	a.final = a.value
 	heat := &s.shared.heat
-	word, bit := s.pipeline.shownBit(a.hash)
-	shown := *word&bit != 0
-	switch {
+	shown := s.pipeline.hasShown(a.hash)
+	switch setbacks := heat.setbacks.of(a.hash); {
 	case a.offered != nil:
-	case heat.setbacks.tooMany(a.hash):
+	case setbacks.tooMany() && !setbacks.risk.worthTaking(s.shared.locks.Waiters(a.span)):
 		a.contended = true // so that the key can earn its way back
 	case shown || heat.piped.has(a.span) || heat.writers.failing():
 		// Other keys are left to optimism, under which one rollback costs the rest nothing.
 		s.retireLock(a, a.value)
 	}
 	if shown && a.contended && a.offered != nil {
-		heat.piped.note(a.span)
+		heat.piped.note(a.span, pipedMemory)
 	}
 }
 
@@ -165,6 +189,27 @@ func (s *Scheduler) retireLock(a *amendment, value kv.Value) {
 	for _, e := range s.pipeline.indexEntries {
 		if _, written := s.txn.Written(e.span.Start); !written && a.span.Contains(e.target) && s.locks.Retire(e.span, nil, evictable) {
 			a.contended = true
+		}
+	}
+}
+
+// leaveChains comes before a reply waits for the store, which would stop each of the transaction's chains for as long. It gives up the piped
+// rows that its client has not been shown, since a replay can write those again unnoticed. A reader that is having its turn keeps them.
+func (s *Scheduler) leaveChains() {
+	if s.pipeline == nil || s.hasTurn() || s.statement.Final || s.restarts >= restartsBeforeLockingAll {
+		return
+	}
+	for i := range s.pipeline.amendments {
+		a := &s.pipeline.amendments[i]
+		if s.pipeline.hasShown(a.hash) || !s.isPiped(a.span) {
+			continue
+		}
+		s.reclaim(a)
+		s.locks.Yield(a.span)
+		for _, e := range s.pipeline.indexEntries {
+			if a.span.Contains(e.target) {
+				s.locks.Yield(e.span)
+			}
 		}
 	}
 }
@@ -317,7 +362,7 @@ func (s *Scheduler) restartPipeline() {
 		s.deadlocked = s.deadlocked || s.locks.HasFollowed() // which makes it release its locks
 	}
 	s.locks.ForgetOusting()
-	p.lockedReads = nil
+	p.lockedReads, p.holding = nil, kv.Span{}
 	for i := range p.amendments {
 		a := &p.amendments[i]
 		a.value, a.final = nil, nil
@@ -350,21 +395,32 @@ func (s *Scheduler) leavePipeline(appended bool) {
 }
 
 // setbacks scores keys by how often their writers roll back, or write them again in a later
-// statement. Either ousts every follower, so a key whose writers do it often is not handed on.
+// statement. Either ousts every follower, so a key whose writers do it often is handed on only if its queue is long.
 // Updates race, and a lost one does no harm.
-type setbacks [1 << 10]atomic.Int32
+type setbacks [1 << 10]atomic.Uint64
+
+// setbackRecord is one slot of setbacks.
+type setbackRecord struct {
+	score int32
+	risk  risk
+}
 
 // One setback cancels setbackCost good commits.
 const setbackCost, setbackLimit = 10, 10 * 10
 
-func (s *setbacks) tooMany(hash uint64) bool { return s[hash%uint64(len(s))].Load() >= setbackLimit }
+func (r setbackRecord) tooMany() bool { return r.score >= setbackLimit }
+
+func (s *setbacks) of(hash uint64) setbackRecord {
+	word := s[hash%uint64(len(s))].Load()
+	return setbackRecord{int32(word >> 32), risk(math.Float32frombits(uint32(word)))}
+}
 
 func (s *setbacks) learn(hash uint64, setback bool) {
-	slot := &s[hash%uint64(len(s))]
-	score := slot.Load()
+	r := s.of(hash)
 	if setback {
-		slot.Store(min(score+setbackCost, 2*setbackLimit))
-	} else if score > 0 {
-		slot.Store(score - 1)
+		r.score = min(r.score+setbackCost, 2*setbackLimit)
+	} else {
+		r.score = max(r.score-1, 0)
 	}
+	s[hash%uint64(len(s))].Store(uint64(r.score)<<32 | uint64(math.Float32bits(float32(r.risk.after(setback)))))
 }

@@ -23,6 +23,8 @@ const (
 	// A write is predicted from trustedScore up. Each that follows its key's trend scores one,
 	// and each that does not loses missCost, so about one miss in fifty is put up with.
 	trustedScore, missCost, maxTrendScore = 50, 50, 200
+	// A trend's example is replaced after maxVotes misses in a row, or fewer if it has had fewer hits.
+	maxVotes = 4
 	// predictionQueue is how many must be waiting for a prediction to be worth its risk.
 	predictionQueue = 2
 	// maxTrendBytes bounds the values that are kept as examples.
@@ -37,7 +39,8 @@ type Extrapolator func(before, after, current kv.Value) kv.Value
 type trend struct {
 	hash          uint64
 	before, after kv.Value // one example
-	score         int
+	score, votes  int
+	risk          risk
 	// schema identifies the schema that the trend was learned under. After a change, the
 	// same write may also need to change an index, and so must not be handed on.
 	schema SchemaID
@@ -48,22 +51,30 @@ type trends [1 << 8]atomic.Pointer[trend]
 
 func (ts *trends) slot(hash uint64) *atomic.Pointer[trend] { return &ts[hash%uint64(len(ts))] }
 
-// learn takes in how one transaction left a key that it had locked. The score of seen is ignored.
+// learn takes in how one transaction left a key that it had locked. The score, votes and risk of seen are ignored.
 func (ts *trends) learn(seen trend, extrapolate Extrapolator) {
 	slot := ts.slot(seen.hash)
 	known := slot.Load()
-	if known == nil || known.score <= 0 || known.schema != seen.schema {
-		slot.Store(&trend{hash: seen.hash, before: seen.before, after: seen.after, score: 1, schema: seen.schema})
-		return
+	if known == nil || known.schema != seen.schema {
+		known = &trend{}
 	}
 	next := *known
 	switch {
-	case known.hash != seen.hash:
+	case known.hash != seen.hash && known.score > 0:
 		next.score-- // the hotter of the two keeps the slot
+	case known.hash != seen.hash:
+		next.votes--
 	case seen.after != nil && bytes.Equal(known.apply(seen.before, extrapolate), seen.after):
-		next.score = min(next.score+1, maxTrendScore)
+		next.score, next.votes, next.risk = min(next.score+1, maxTrendScore), min(next.votes+1, maxVotes), next.risk.after(false)
 	default:
-		next.score -= missCost
+		next.score, next.votes, next.risk = max(next.score-missCost, 0), next.votes-1, next.risk.after(true)
+	}
+	if next.votes <= 0 {
+		seen.score, seen.votes, seen.risk = 1, 1, 2*hopelessRisk
+		if known.hash == seen.hash {
+			seen.risk = next.risk
+		}
+		next = seen
 	}
 	slot.Store(&next)
 }
@@ -119,14 +130,19 @@ func (s *Scheduler) offerPredictions() {
 	}
 }
 
-// predict returns nil unless the key has a queue, and a trend that can be trusted.
+// predict returns nil unless the key has a queue, and a trend that is reliable enough for a queue of that length.
 func (s *Scheduler) predict(r lockedRead) kv.Value {
 	heat := &s.shared.heat
 	known := heat.trends.slot(r.hash).Load()
-	if known == nil || known.hash != r.hash || known.score < trustedScore || heat.setbacks.tooMany(r.hash) {
+	if known == nil || known.hash != r.hash {
 		return nil
 	}
-	if schema, current := s.txn.Schema(); !current || schema != known.schema || s.shared.locks.Waiters(r.span) < predictionQueue {
+	if schema, current := s.txn.Schema(); !current || schema != known.schema {
+		return nil
+	}
+	waiters, setbacks := s.shared.locks.Waiters(r.span), heat.setbacks.of(r.hash)
+	safe := known.score >= trustedScore && !setbacks.tooMany()
+	if waiters < predictionQueue || !safe && !(known.risk+setbacks.risk).worthTaking(waiters) {
 		return nil
 	}
 	return known.apply(r.value, s.opts.Extrapolate)

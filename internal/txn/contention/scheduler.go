@@ -7,10 +7,12 @@
 //	acquire.go    takes the lock for each access, now or at commit
 //	escalate.go   locks more after each restart, up to strict two-phase locking
 //	heat.go       queues at a plain read of a key that is usually written next
+//	turnstile.go  lets one such reader at a time into the queue, if it must wait for the store and others need not
 //	optimism.go   skips a queue that does not drain, and relies on a replay
 //	bulk.go       takes the locks of a bulk insert in batches, or not at all
 //	pipeline.go   releases a lock early, at the end of the statement that wrote the row
 //	predict.go    releases it earlier still, with a predicted value
+//	risk.go       does both in doubtful cases too, while a queue is long
 //	admission.go  admission control, which bounds the open transactions while they thrash
 //	shed.go       load shedding at a hot row, with hotrow.go, storebound.go and client.go
 //	giveway.go    releases locks rather than hold them through an upload or a wait for memory
@@ -62,6 +64,8 @@ type Transaction interface {
 	Wrote() bool
 	// Written returns the value of key, if the write set decides it.
 	Written(key []byte) (kv.Value, bool)
+	// Undurable reports whether a commit that is not yet visible has changed a key, and whether a read that leaves some parts unused would show that.
+	Undurable(key kv.Span, unused uint64) (changing, shown bool)
 	// Schema identifies the latest schema, and reports whether the transaction's snapshot has it.
 	Schema() (_ SchemaID, current bool)
 }
@@ -101,6 +105,8 @@ type Scheduler struct {
 	guesses         []guess
 	askedForLocks   bool      // in any attempt
 	explicit        []kv.Span // what the client has asked to lock in this attempt, until it is non-preemptible
+
+	turnstile *lock.Owner // nil until it first comes to one
 
 	pipeline *pipeline // nil unless it may lead and follow
 
@@ -226,6 +232,7 @@ func (s *Scheduler) End(appended bool) {
 	if s.locks == nil {
 		return
 	}
+	s.leaveTurnstile()
 	s.leavePipeline(appended)
 	s.ReleaseLocks()
 	failed := !appended && (s.restarts > 0 || s.stale() && (s.txn.Wrote() || s.requests > 0))

@@ -44,11 +44,14 @@ func (c *climate) noteOverload(now time.Time, perSecond float64) {
 // StoreWaitBegan hears that a reply, with the transaction's locks held, is about to wait for a commit to be visible.
 // It reports whether that holds up others.
 func (s *Scheduler) StoreWaitBegan(now time.Time) (storeBound bool) {
+	s.renewTurn(turnstileTimeout)
+	s.leaveChains()
 	return s.locks != nil && s.locks.Count() > 0 && s.locks.Count() <= maxExpendableLocks && s.locks.NoteStoreWait(now)
 }
 
 // StoreWaitEnded follows any wait for a commit to be durable, or for the lease.
 func (s *Scheduler) StoreWaitEnded(began time.Time) {
+	s.renewTurn(s.shared.heat.grace())
 	waited := time.Since(began)
 	if waited < outageTime {
 		return

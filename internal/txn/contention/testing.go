@@ -42,8 +42,8 @@ func ForceOptimism(s *Scheduler) { s.optimistic = true }
 func TrustTrend(s *Scheduler, key []byte, after kv.Value) {
 	hash, heat := xxh3.Hash(key), &s.shared.heat
 	schema, _ := s.txn.Schema()
-	heat.piped.note(kv.Point(key))
-	heat.trends.slot(hash).Store(&trend{hash: hash, after: after, score: maxTrendScore, schema: schema})
+	heat.piped.note(kv.Point(key), pipedMemory)
+	heat.trends.slot(hash).Store(&trend{hash: hash, after: after, score: maxTrendScore, votes: maxVotes, schema: schema})
 }
 
 // ForgetSetbacks lets key be handed on however often its writers have rolled back.

@@ -259,7 +259,7 @@ func (t *Table) joinChainLocked(h *hold) {
 	})
 	for _, w := range waits {
 		if !w.jumps && t.heldByFollowerLocked(&w.claim) {
-			w.jumps, w.entry.jumpers = true, append(w.entry.jumpers, w)
+			t.jumpLocked(w)
 		}
 		t.changed = append(t.changed, w.Span)
 	}
@@ -352,6 +352,19 @@ func (t *Table) evictSlowHeadLocked(e *entry) {
 			defer t.unlock()
 			head.watched, t.changed = false, append(t.changed, span)
 		})
+	}
+}
+
+// gatherBriefLocked follows the grant of a Brief request. Such a request cannot follow, so the chain has had to drain for it, which
+// takes as long as a whole transaction. The others in the queue therefore go next, before a new chain forms, and share that cost.
+func (t *Table) gatherBriefLocked(e *entry) {
+	if len(e.queue) == 0 || !e.queue[0].Follows {
+		return
+	}
+	for _, w := range e.queue {
+		if w.Brief {
+			t.jumpLocked(w)
+		}
 	}
 }
 

@@ -40,9 +40,8 @@ func (t *Table) AdvanceUrgent() {
 	}
 	for ; len(urgent) > 0; urgent = urgent[1:] {
 		w := urgent[0]
-		if w.behind == nil && !w.jumps { // it now waits for fewer, so there is no new cycle
-			w.jumps, w.entry.jumpers = true, append(w.entry.jumpers, w)
-			t.changed = append(t.changed, w.Span)
+		if w.behind == nil {
+			t.jumpLocked(w)
 		}
 		for holder := range t.awaitedLocked(w) {
 			if next := others[holder]; next != nil {

@@ -78,6 +78,10 @@ type Request struct {
 	Preempts bool
 	// Follows lets an Exclusive request for one key be granted behind retired locks: see chain.go.
 	Follows bool
+	// Jumps says that the owner is holding up another queue. So the request goes ahead of its own queue, and takes Soft locks at once.
+	Jumps bool
+	// Brief says that the owner will not wait for a client while it has the lock: see gatherBriefLocked.
+	Brief bool
 	// Dismissible lets Table.Trim end the wait.
 	Dismissible bool
 	// Timeout bounds the wait. Zero means no bound.
@@ -302,14 +306,24 @@ func (o *Owner) Lost() []Request {
 
 // Soften makes the owner's Temporary locks Soft, so that others may take them once grace has passed.
 func (o *Owner) Soften(grace time.Duration) {
+	o.beginGrace(grace, func(h *hold) bool { return h.temporary })
+}
+
+// Renew gives the owner's Soft locks a new grace, from now.
+func (o *Owner) Renew(grace time.Duration) {
+	o.beginGrace(grace, func(h *hold) bool { return h.grip == Soft })
+}
+
+func (o *Owner) beginGrace(grace time.Duration, chosen func(*hold) bool) {
 	t := o.table
 	t.mu.Lock()
 	defer t.unlock()
 	now := time.Now()
 	for _, h := range o.holds {
-		if h.entry == nil || !h.temporary || h.chained() {
+		if h.entry == nil || !chosen(h) || h.chained() {
 			continue
 		}
+		h.stopExpiry()
 		h.grip, h.temporary, h.since, h.grace = Soft, false, now, grace
 		if h.contested { // its waiters contest it anew, which starts the timer of its grace
 			h.contested, t.changed = false, append(t.changed, h.entry.span)
@@ -329,6 +343,28 @@ func (o *Owner) Pass(span kv.Span) {
 			o.last = Request{}
 		}
 	}
+}
+
+// Yield is Pass for a lock that the owner will need again, and which is therefore among those that are Lost.
+func (o *Owner) Yield(span kv.Span) {
+	t := o.table
+	t.mu.Lock()
+	defer t.unlock()
+	if h := t.holdOnLocked(o, span); h != nil && h.grip < Firm {
+		t.revokeLocked(h)
+	}
+}
+
+// Waiters returns how many requests are in the queues of the owner's locks.
+func (o *Owner) Waiters() (n int) {
+	o.table.mu.Lock()
+	defer o.table.unlock()
+	for _, h := range o.holds {
+		if h.entry != nil {
+			n += len(h.entry.queue)
+		}
+	}
+	return n
 }
 
 // Drop gives up the owner's locks that overlap span, whatever their grip.

@@ -16,9 +16,11 @@ type Queue struct {
 	Waiters int
 	// Turns counts the waiters who have been granted the span since it was last free.
 	Turns int
+	// Since is when the first of the waiters began to wait.
+	Since time.Time
 	// AllWaiters counts those who wait for any span in the table.
 	AllWaiters int
-	// StoreWait is when a holder last called NoteStoreWait, since the span was last free.
+	// StoreWait is when a holder last called NoteStoreWait, since the span was last free. It is zero if several have had the span since.
 	StoreWait time.Time
 }
 
@@ -33,18 +35,32 @@ func (t *Table) Queue(span kv.Span) Queue {
 	if e == nil {
 		return Queue{}
 	}
-	return Queue{Waiters: len(e.queue), Turns: e.turns, AllWaiters: t.stats.Waiting, StoreWait: time.Unix(0, e.storeWait)}
+	q := Queue{Waiters: len(e.queue), Turns: e.turns, AllWaiters: t.stats.Waiting}
+	if len(e.queue) > 0 {
+		q.Since = e.queue[0].since
+	}
+	if e.waitsForStore() {
+		q.StoreWait = time.Unix(0, e.storeWait)
+	}
+	return q
+}
+
+// waitsForStore reports whether one of the last few holders has waited for the store. A span that
+// passes on many times between two such waits is slowed by them, but its rate is not the store's.
+func (e *entry) waitsForStore() bool {
+	const fewTurns = 3
+	return e.storeWait != 0 && e.turns-e.waitTurn <= fewTurns
 }
 
 // NoteStoreWait marks the queues of all that the owner holds. It reports whether the wait is a link of a
-// chain: whether one of them has been passed on, and has already been marked, since it was last free.
+// chain: whether one of them has been passed on, and was marked by one of its last few holders.
 func (o *Owner) NoteStoreWait(now time.Time) (chained bool) {
 	o.table.mu.Lock()
 	defer o.table.unlock()
 	for _, h := range o.holds {
 		if h.entry != nil {
-			chained = chained || h.entry.turns > 0 && h.entry.storeWait != 0
-			h.entry.storeWait = now.UnixNano()
+			chained = chained || h.entry.turns > 0 && h.entry.waitsForStore()
+			h.entry.storeWait, h.entry.waitTurn = now.UnixNano(), h.entry.turns
 		}
 	}
 	return chained

@@ -67,6 +67,7 @@ type entry struct {
 	queue     []*waiter // by ticket
 	jumpers   []*waiter // those in queue that do not wait their turn
 	storeWait int64     // when a holder last began to wait for the store, in Unix nanoseconds
+	waitTurn  int       // what turns was then
 	turns     int       // how many waiters have been granted it
 
 	links
@@ -122,7 +123,7 @@ func (c *claim) mayTake(h *hold) bool {
 	case c.NoWait:
 		return h.grip == Soft
 	}
-	return h.owner.stalls > 0 || h.grip == Soft && time.Since(h.since) >= h.grace
+	return h.owner.stalls > 0 || h.grip == Soft && (c.Jumps || time.Since(h.since) >= h.grace)
 }
 
 // unlock grants whatever has become possible, then unlocks mu.
@@ -152,7 +153,7 @@ func (t *Table) tryLocked(c *claim) bool {
 	}
 	c.ticket = c.owner.ticket
 	c.regains = slices.ContainsFunc(c.owner.lost, func(r Request) bool { return r.Span.Overlaps(c.Span) })
-	c.jumps = c.regains
+	c.jumps = c.regains || c.Jumps
 	alone := true
 	for e := range t.index.overlapping(c.Span) {
 		alone = false

@@ -198,8 +198,20 @@ func (t *Table) admitLocked(w *waiter) bool {
 		t.takeLocked(&w.claim)
 		t.grantLocked(&w.claim)
 	}
+	e := w.entry
 	t.dismissLocked(w, nil)
+	if w.Brief && !w.jumps {
+		t.gatherBriefLocked(e)
+	}
 	return true
+}
+
+// jumpLocked lets a waiter go ahead of its queue. It then waits for fewer, so there is no new cycle.
+func (t *Table) jumpLocked(w *waiter) {
+	if !w.jumps {
+		w.jumps, w.entry.jumpers = true, append(w.entry.jumpers, w)
+		t.changed = append(t.changed, w.Span)
+	}
 }
 
 // Waiters returns how many requests are waiting for any of span.

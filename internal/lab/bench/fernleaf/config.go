@@ -7,9 +7,11 @@
 package fernleaf
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 )
@@ -107,6 +109,8 @@ type Config struct {
 	Interval time.Duration // between ticks
 	OnTick   func(Tick)    // optional
 	OnPhase  func(string)  // optional
+
+	dial func(ctx context.Context, network, address string) (net.Conn, error) // a test's own network, or nil
 }
 
 // Default returns the usual settings of a workload, without a seed.

@@ -146,7 +146,7 @@ func newPool(cfg Config, database string, distance *load.Distance) (*pool, error
 		c.ReadTimeout, c.WriteTimeout, c.MaxAllowedPacket = cfg.Timeout, cfg.Timeout, maxPacket
 		c.MultiStatements = cfg.Sale == OnePacket
 		c.InterpolateParams, c.Logger = cfg.Text || c.MultiStatements, &mysql.NopLogger{}
-		c.TLS = cfg.TLS
+		c.TLS, c.DialFunc = cfg.TLS, cfg.dial
 		if distance != nil {
 			c.DialFunc = dialAt(distance)
 		}
