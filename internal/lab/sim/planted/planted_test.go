@@ -29,6 +29,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/varvedb/varve/internal/sql/optimize"
@@ -36,7 +37,7 @@ import (
 
 // Whether real processes under random load trip over a bug within one short run depends on how they are scheduled.
 // So the verify lines are no part of make planted.
-var kind = flag.String("planted", "", "plant each bug in testdata, and run its lines of this `kind`: test, search (the simulations and the fuzzer), drill or verify; none runs the named tests with no bug")
+var kind = flag.String("planted", "", "plant each bug in testdata, and run its lines of this `kind`: test, search (the simulations and the fuzzer), drill or verify; none runs the named tests with no bug, and compile runs nothing")
 
 // seeds is far more than any of the bugs needs, since seeds do not repeat
 // exactly. The search stops at the first catch.
@@ -120,6 +121,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	bugs := parseAll(t)
 	together := plantTogether(t, bugs)
+	var tried sync.Map // with no bug
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
@@ -128,36 +130,28 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				tree = newTree(t, b.patched(t))
 			}
 			for _, c := range b.catchers {
-				if c.kind == *kind {
+				switch {
+				case *kind == c.kind:
 					t.Run(c.kind, func(t *testing.T) {
 						c.unlessPassed(t, b, func() { c.catch(t, tree.build(t, c.program), b.name) })
 					})
+				case *kind == "compile": // a patch may still apply after a change, and no longer compile
+					tree.build(t, c.program)
+				case *kind == "none" && c.test != "" && tree == together:
+					if _, again := tried.LoadOrStore(c.program.pkg+" "+c.test, true); !again {
+						c.pass(t, tree.build(t, c.program))
+					}
 				}
 			}
 		})
 	}
 }
 
-// A test that failed merely because of the switches would seem to catch any bug. One that counts allocations might,
-// since a function that has a switch may no longer be inlined.
-func TestNamedTestsPassWithEveryBugOff(t *testing.T) {
-	if *kind != "none" {
-		t.Skip("needs -planted none")
-	}
-	bugs := parseAll(t)
-	together, seen := plantTogether(t, bugs), map[string]bool{}
-	for _, b := range bugs {
-		for _, c := range b.catchers {
-			if name := c.program.pkg + "/" + c.test; c.test != "" && together.has[b.name] && !seen[name] {
-				seen[name] = true
-				t.Run(name, func(t *testing.T) {
-					t.Parallel()
-					if out, err := c.run(t, together.build(t, c.program), ""); err != nil {
-						t.Errorf("%v:\n%.4000s", err, out)
-					}
-				})
-			}
-		}
+// pass requires the test to pass with every bug off. One that failed merely because of the switches would seem to catch
+// any bug. A test that counts allocations might, since a function that has a switch may no longer be inlined.
+func (c catcher) pass(t *testing.T, binary string) {
+	if out, err := c.run(t, binary, ""); err != nil {
+		t.Errorf("%s in %s fails with no bug (%v):\n%.4000s", c.test, c.program.pkg, err, out)
 	}
 }
 
