@@ -1,5 +1,7 @@
 # CI in lanes
 
+This page is in the order of events. The present design is under [From 44 minutes toward 20](#from-44-minutes-toward-20).
+
 `.ci/run` took 54 minutes on 32 cores, and stopped at the first failure. It ran 22 targets one after another. Half of them run a cluster for a fixed time on
 under two cores, so the machine was mostly idle. The aim was 20 minutes, with no seed, duration or limit cut, and with `promisecheck` and `seasons` added.
 
@@ -116,3 +118,47 @@ At a load of 170, and a lower priority than the other work, `TestNothingCommitsO
 Every step passed but `race-others`, in which a `CALL` made 154 allocations against a limit of 152. One was new: a fix had made a variable of `BEGIN` escape, and that is mended.
 But 85356c08 already gave 152 or 153 under the detector, so it had passed by luck. We blamed the detector's dropping of pooled objects, and looked at 20,000 runs in place of 200. That failed 36 times in 40.
 Allocations are now counted only without the detector, by `make test`, against the same limits.
+
+## From 44 minutes toward 20
+
+By 0.4.0 a run took 44 minutes, and nobody had kept its steps' times. So the steps were sampled on four cores of a machine with a load average of 40 to 90.
+**No whole run of the design below had been timed when this was written.** A whole run now leaves its times in `~/.cache/varve-ci/summary`.
+
+| step | sample | seconds of CPU for the whole step |
+|---|---|---|
+| `sim` | 100 of 5,000 seeds | about 4,300 |
+| `seasons` | 4 of 300 seeds, 40 of 2,000 jobs, 8 of 200 backups | about 3,400 |
+| compiling the planted bugs | 4 bugs, at 13 to 60 s each | about 8,000 |
+| `model` | all | 1,050 |
+| `clients` | all, in 329 s | 846 |
+| `race-cluster` | all, in 328 s | 731 |
+| `slow` | all, in about 330 s | |
+| `race-test` | stopped unfinished after 1,030 s; CI gives it twice the cores | |
+
+With the other computing steps that makes over 20,000 s for twelve cores, which is most of the 44 minutes.
+
+### What each change gains
+
+- **Planted bugs are compiled together.** We had guessed that linking was the cost. It takes 0.5 to 2 s, and the rest is compiling every package above the patched one.
+  290 of 295 bugs change only the bodies of functions, so each became a copy of its function behind a switch. All 313 catches by tests and searches then took 2,130 s of CPU, builds included,
+  against an estimated 9,500. That run had `GOGC=400`, which by itself saved 15 to 20% of a bug's build.
+  - A block inside the function would have been simpler than a copy. But there `:=` shadows a named result, which changes what a deferred function sees.
+  - A closure cannot repeat a signature such as `(page page.ID)`, since the parameter hides the package.
+  - The price is that one patch which does not compile fails all the bugs. That happened within the hour, and the message named the patch.
+- **`GOGC=400` for the simulations** took the samples from 86 s of CPU to 69 (`sim`), from 30 to 17 (`seasons`), and from 20 to 16 (jobs). Each is one run.
+  With 32 workers the largest process held 2.3 GiB. The profiles are otherwise flat: no function has 3%. One process for each core would save the scheduler's locking,
+  but the seeds would no longer meet true parallelism, so it was not tried.
+- **Computing in idle time.** The steps that run in real time use one to three of their four cores. The simulations now run on all 32 cores in the class `SCHED_IDLE`, from which the kernel
+  takes a core at once. This reverses "Cores, not priorities" above only in part: no two real-time steps share a core. `clients`, `conformance` and `race-cluster` passed on four cores with the models running in that class beside them.
+- **A queue in place of fixed lanes.** Fixed lanes were balanced once, and drifted as tests were added. The real-time steps are now the limit. They hold an estimated 35,000 core-seconds,
+  which is 18 minutes on 32 cores, and `prepare` comes before them.
+- **The build cache** keeps only dependencies. The project's own packages are keyed by their folder, and `-trimpath`, which would change that, was not tried.
+  Trimming by age alone was wrong: it deleted the dependencies first, since a run uses them first.
+- **The record of what has passed** saves the models' 1,050 s whenever they are unchanged. It saves a planted bug only if no package below its test has changed, so a change to the engine still tries nearly all.
+
+### What was not done
+
+- **The cluster's tests still run in real time.** A bubble of `testing/synctest` stands still while any goroutine waits for a socket, or for a mutex whose holder sleeps. So these need a seam first:
+  the listeners in `server` (which assume `*net.TCPConn`), the raw sockets of `wire` and `quota`, the dialers of `rpc`, `takeover` and `directory`, the pipe of `quota.Runtime`, and etcd itself.
+  `rpctest.Wire` would also have to stop cutting with a mutex.
+- **`soak` and `make faults` stay.** No other rig holds the engine at 20,000 commits a second while it watches memory and disk, and the cases of `make faults` have not been shown to be among `verify`'s.
