@@ -128,6 +128,10 @@ func (e *Env) LeaveNotes(ctx context.Context) error {
 		}
 	})
 	for s, notes := range due {
+		if m, err := manifest.Newest(ctx, e.StoreFor(s.db), s.db); err == nil && m.Purged { // nobody would read them, or delete them
+			s.stored += len(notes)
+			continue
+		}
 		for _, n := range notes {
 			if err := e.StoreFor(n.db).Create(ctx, n.name(), []byte("note"), nil); err != nil {
 				return fmt.Errorf("leaving a note on the commit times of database %v: %w", n.db, err)

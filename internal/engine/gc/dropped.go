@@ -98,7 +98,7 @@ func (c *Collector) Erase(ctx context.Context, p Policy) (r Report, _ error) {
 	if !m.Purged {
 		return r, fmt.Errorf("manifest %d does not say that the database is purged", m.Number)
 	}
-	for _, prefix := range append(layout.SharedPrefixes(c.id), layout.HeatPrefix(c.id)) {
+	for _, prefix := range append(layout.SharedPrefixes(c.id), layout.HeatPrefix(c.id), layout.NotePrefix(c.id)) {
 		err := store.Walk(ctx, prefix, func(page []objstore.Entry) (string, error) {
 			return page[len(page)-1].Name, r.delete(ctx, store, page)
 		})

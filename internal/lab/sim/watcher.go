@@ -98,12 +98,12 @@ func (w *watcher) Delete(ctx context.Context, names []string) error {
 
 // leftBehindLocked reports whether name is a slot or a heat map that the newest
 // manifest has left behind, or the index entry of a collected log. Nothing else is ever deleted
-// but scratch packs. Only the audit can tell those from others: see checkDeletedPacks.
+// but the probes that sound a clock, and scratch packs. Only the audit can tell those packs from others: see checkDeletedPacks.
 func (w *watcher) leftBehindLocked(name string, data []byte) bool {
 	if log, shared := layout.ParseSharedLog(name); shared {
 		return w.mayDeleteFromLogLocked(log, name, data)
 	}
-	if kindOf(name) == "pack" {
+	if kindOf(name) == "pack" || strings.HasPrefix(name, "probe/") {
 		return true
 	}
 	for id, m := range w.newest {
