@@ -93,3 +93,11 @@ func TestASumStaysCheapAfterItOverflows(t *testing.T) {
 		t.Errorf("the total is %s, with %v allocations for each term", total, allocations)
 	}
 }
+
+func TestAHalfIsRoundedAwayFromZero(t *testing.T) {
+	for units, want := range map[int64]string{124: "1.2", 125: "1.3", -124: "-1.2", -125: "-1.3", -4: "0.0"} {
+		if got := value.Rescale(value.Decimal(units, 2), 1, value.HalfAway).String(); got != want {
+			t.Errorf("%d hundredths were rounded to %s, want %s", units, got, want)
+		}
+	}
+}

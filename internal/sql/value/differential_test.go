@@ -250,6 +250,21 @@ func TestAnUploadOutlivesItsBatch(t *testing.T) {
 	}
 }
 
+func TestARowHoldsAtMost256KiBOfItsValues(t *testing.T) {
+	const fieldBytes = 4 + 60_000 // with its tag and its length
+	var columns []row.Column
+	for id := range row.ColumnID(5) {
+		columns = append(columns, row.Column{ID: id, Type: types.LongBlob})
+	}
+	for blobs, total := range []int{256 << 10, 256<<10 + 1} {
+		values := slices.Repeat([]value.Value{value.Bytes(make([]byte, 60_000))}, 5)
+		values[0] = value.Bytes(make([]byte, total-4*fieldBytes))
+		if stored := must(value.EncodeRow(t.Context(), tableOf(columns).columns, values, nil, new(memoryBlobs))); len(stored.Blobs()) != blobs {
+			t.Errorf("a row of %d bytes has %d blobs", total, len(stored.Blobs()))
+		}
+	}
+}
+
 func TestDecodingAllocatesNothing(t *testing.T) {
 	s := newSales()
 	b, decoder := s.newBatch(s.all(), 1), must(value.NewDecoder(s.columns, s.all()))

@@ -2,6 +2,7 @@ package value
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"strings"
 
@@ -133,4 +134,22 @@ func (v Value) Clone() Value {
 		return v
 	}
 	return Text(strings.Clone(v.Text()))
+}
+
+// String is for tests and logs. It is not how MySQL shows a value, which depends on the type.
+func (v Value) String() string {
+	switch v.Form() {
+	case FormInt, FormUint, FormDecimal:
+		return v.Wide().Text('f')
+	case FormFloat:
+		return fmt.Sprint(v.Float())
+	case FormDatetime:
+		c := v.Civil()
+		return fmt.Sprintf("%04d-%02d-%02d %02d:%02d:%02d.%06d", c.Year, c.Month, c.Day, c.Hour, c.Minute, c.Second, c.Microsecond)
+	case FormDuration:
+		return fmt.Sprint(v.Micros(), "µs")
+	case FormBytes:
+		return fmt.Sprintf("%q", v.Text())
+	}
+	return v.Form().String()
 }

@@ -1,6 +1,7 @@
 package value
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -68,5 +69,13 @@ func TestIntRange(t *testing.T) {
 		if least, greatest := typ.IntRange(); [2]any{least, greatest} != want {
 			t.Errorf("%+v: from %d to %d", typ, least, greatest)
 		}
+	}
+}
+
+func TestValuesPrint(t *testing.T) {
+	values := []Value{Null, Int(math.MinInt64), Uint(math.MaxUint64), Decimal(-150, 2), Float(0.5), Datetime(Civil{Year: 1961}), Duration(-7), Text("a")}
+	const want = `[NULL -9223372036854775808 18446744073709551615 -1.50 0.5 1961-00-00 00:00:00.000000 -7µs "a"]`
+	if got := fmt.Sprint(values); got != want {
+		t.Errorf("got %s", got)
 	}
 }
