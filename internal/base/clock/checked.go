@@ -408,6 +408,9 @@ func (c *Checked) reviseLocked(old *belief, reply estimate, wall time.Time) (_ b
 		next.estimate = reply // both clocks have leapt alike, as when a hypervisor sets the machine that it thaws
 		return next, true
 	}
+	if agrees && old != nil && reply.isVagueAbout(old.midpoint(reply.at)) {
+		return belief{}, false // it would cut off one side of the allowance for drift, and so shift the midpoint for no reason
+	}
 	c.rival.add(reply)
 	if c.rival.replies < rivalReplies {
 		return belief{}, false

@@ -221,3 +221,16 @@ func TestAClockThatIsSetRightIsUsedOnceTheDatesShowIt(t *testing.T) {
 	b.ask(30)
 	b.expect(clock.Agreed, 0)
 }
+
+// The process is paused for an hour, with several requests under way. Its clocks run on.
+func TestRepliesFromBeforeAPauseDoNotShiftACorrectedClock(t *testing.T) {
+	b := newBench(t, 1)
+	b.machine.Set(-20*time.Second, 0)
+	b.ask(20)
+	sent := b.Now()
+	b.elapsed += time.Hour
+	for range 5 {
+		b.Observe(b.truth().Truncate(time.Second), sent)
+		b.expect(clock.Corrected, 700*ms)
+	}
+}

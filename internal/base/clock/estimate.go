@@ -58,6 +58,11 @@ func (e estimate) admits(wall time.Time, now Instant) bool {
 	return -e.width()/2-least <= ahead && ahead <= e.width()/2+tolerance
 }
 
+// isVagueAbout reports whether a reply took so long, as one to a paused process does, that it neither pins a time down nor contradicts it.
+func (e estimate) isVagueAbout(guess time.Time) bool {
+	return e.width() > 2*MaxError && guess.Sub(e.midpoint(e.at)).Abs() <= e.width()/2+MaxError
+}
+
 // contains is admits with no tolerance.
 func (e estimate) contains(wall time.Time, now Instant) bool {
 	return wall.Sub(e.midpoint(now)).Abs() <= e.width()/2
