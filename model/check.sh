@@ -106,7 +106,7 @@ if (($# > 0)); then
 fi
 
 checks=()
-for prefix in '' shared/ dates/ replicas/ frozen/ frozen/commits/; do
+for prefix in '' shared/ dates/ replicas/ frozen/ frozen/commits/ quick/; do
 	source "$root/${prefix}checks.sh"
 	# A switch that the tables forget would never be tried, and one that the model lacks removes nothing.
 	diff <(grep -oh 'BUG_[A-Z0-9_]\+' "$root/$prefix"*.pml | cut -c5- | sort -u) <(names "$rules" | sort)
