@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -17,7 +18,7 @@ import (
 // standbyEvery is how often a node that stands by asks the one that serves. It costs no request to the store.
 const standbyEvery = 250 * time.Millisecond
 
-func (p *Process) standAlone(cfg hosting.Config) {
+func (p *Process) standAlone(cfg hosting.Config, mux *http.ServeMux) {
 	solo := &takeover.Solo{Arbiter: takeover.Arbiter{Env: cfg.Env}, Options: cfg.Options}
 	cfg.Open = func(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
 		opened, err := solo.Open(db.WithIdleAt(ctx, p.system.Last().Rest(id).Manifest), id)
@@ -46,6 +47,9 @@ func (p *Process) standAlone(cfg hosting.Config) {
 	ctx, stop := context.WithCancel(context.Background())
 	p.onClose(stop)
 	go p.standBy(ctx)
+	go solo.BearWitness(ctx, p.storeID, standbyEvery)
+	witnesses := &takeover.Witnesses{Clock: cfg.Env.Clock, StoreID: p.storeID, OnLoopback: p.HTTPAddr.(*net.TCPAddr).IP.IsLoopback()}
+	witnesses.Serve(ctx, mux)
 	ousted, oust := context.WithCancelCause(context.Background())
 	p.soloOusted = ousted
 	go func() {

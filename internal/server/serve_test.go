@@ -81,6 +81,26 @@ func TestSecondNodeWaitsForTheFirst(t *testing.T) {
 	}
 }
 
+func TestASpareIsTheServingNodesWitness(t *testing.T) {
+	t.Parallel()
+	bucket := simstore.NewMemory()
+	first, err := start(t.Context(), t, bucket, "127.0.0.1:0", "")
+	must(t, err)
+	hasWitnesses := func(count string) func() bool {
+		return func() bool {
+			_, metrics := get(t, site(first)+"/metrics", "root:")
+			return strings.Contains(metrics, "\nvarve_witnesses "+count+"\n")
+		}
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go server.Start(ctx, config(bucket, "127.0.0.1:0", ""))
+	eventually(t, "the spare as a witness", hasWitnesses("1"))
+	must(t, exec(first, "root", "create database d; create table d.t (id int); insert into d.t values (1); select * from d.t"))
+	stop()
+	eventually(t, "no witness", hasWitnesses("0"))
+}
+
 // A driver that has several hosts tries the next only when this one fails, and may wait for a greeting for ever.
 func TestASpareHangsUpOnClients(t *testing.T) {
 	t.Parallel()

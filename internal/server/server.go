@@ -310,7 +310,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		if err := p.checkAddress(ctx, false, nil); err != nil {
 			return err
 		}
-		p.standAlone(nodeCfg)
+		p.standAlone(nodeCfg, mux)
 	} else if err := p.joinCluster(ctx, nodeCfg); err != nil {
 		return err
 	}
