@@ -56,7 +56,7 @@ func newServeCommand() *cobra.Command {
 The store is all that must last: the cache directory may be lost at any time. AWS_* variables
 work as usual, AWS_ENDPOINT_URL too. VARVE_ROOT_PASSWORD sets root's password on a new store;
 without one, the node listens only on loopback. If another node is serving the store, this one
-waits, and takes over when the other stops answering.
+waits, tells it the time, and takes over when it stops answering.
 
 With --etcd, the node is one of a cluster instead. Any node then takes any client, and forwards
 its statements to the node that owns the database. See docs/cluster.md.
