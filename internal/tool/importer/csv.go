@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +44,9 @@ type csvReader struct {
 	header  []string
 	guessed bool // the separator was, so in a file of one column nothing has shown that it is one
 }
+
+// excelsHint matches a first line that tells Excel the separator. In one of MySQL's exports, such a line is a row.
+var excelsHint = regexp.MustCompile(`^sep=.[\r\n]`)
 
 // ignoredColumn stands for each field that the user has asked to leave out.
 var ignoredColumn = new(column)
@@ -154,7 +158,7 @@ func (c *csvReader) begin(table []*column) (head string, _ error) {
 		c.terminator = terminatorOf(c.peek(lookAhead), c.escapes, c.quotes)
 	}
 	c.separator = c.Separator
-	if hint := c.peek(6); len(hint) == 6 && bytes.HasPrefix(hint, []byte("sep=")) && (hint[5] == '\r' || hint[5] == '\n') { // which Excel obeys
+	if hint := c.peek(6); c.escapes != MySQLEscapes && excelsHint.Match(hint) {
 		c.separator = hint[4]
 		c.in.Discard(5)
 		c.endOfLine()

@@ -256,3 +256,11 @@ func TestTitlesAndExtraColumnsAreLeftOutOnlyOnRequest(t *testing.T) {
 		f.expectRows(c.text, importer.Config{}, c.format, c.want)
 	}
 }
+
+func TestAnExportsFirstRowIsNotTakenForExcelsHint(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create database shop; create table shop.t (s text)")
+	cfg := importer.Config{Escapes: importer.MySQLEscapes, CSV: &importer.CSV{Table: "t", Quotes: importer.None}}
+	f.must(f.newImport(cfg, f.write("t.txt", "sep=;\nfern\n")).Run(t.Context()))
+	f.expect("select group_concat(s order by s) from shop.t", "fern,sep=;")
+}

@@ -75,6 +75,33 @@ func TestRowsThatADirectoryKeepsAsTextAreLoaded(t *testing.T) {
 	f.expect(allPhotos, `1=D:\shoots`)
 }
 
+// notes returns a directory of mysqldump --tab.
+func notes(rows string) directory {
+	return directory{"notes.sql": "CREATE TABLE `notes` (`id` int, `s` text);\n", "notes.txt": rows}
+}
+
+func TestValuesThatLookLikeOptionsOfMysqldumpAreLoaded(t *testing.T) {
+	f := newFixture(t)
+	const all = "select group_concat(s order by id separator '|') from shop.notes"
+	f.must(f.importDirectory(notes("1\t\"Fern\"\n2\tNULL\n3\tMoss\r\n4\t\\N\n"), importer.Config{}))
+	f.expect(all, "\"Fern\"|NULL|Moss\r")
+	for _, value := range []string{`"Fern"`, "NULL", "Moss\r"} {
+		f.must(f.importDirectory(notes("1\t"+value+"\n"), importer.Config{Replace: true, Escapes: importer.MySQLEscapes}))
+		f.expect(all, value)
+	}
+}
+
+// MySQL writes the bytes of a BIT with no escapes.
+func TestBitsThatLookLikeSeparatorsAreLoaded(t *testing.T) {
+	f := newFixture(t)
+	f.must(f.importDirectory(directory{
+		"one.sql": "CREATE TABLE `one` (`b` bit(8));\n", "one.txt": "\n\n\t\n\\\n\\N\n",
+		"two.sql": "CREATE TABLE `two` (`w` bit(15) NOT NULL, `b` bit(1));\n", "two.txt": "\\0\t\x01\n",
+	}, importer.Config{}))
+	f.expect("select group_concat(coalesce(b + 0, 'null') order by b) from shop.one", "null,9,10,92")
+	f.expect("select concat(hex(w), '|', b + 0) from shop.two", "5C30|1")
+}
+
 func TestADirectoryWithAFileThatIsNotLoadedReplacesNothing(t *testing.T) {
 	f := newFixture(t)
 	f.exec("create database shop; use shop; " + photos + "insert into photos (id, title) values (7, 'kept')")
@@ -94,6 +121,10 @@ func TestADirectoryWithAFileThatIsNotLoadedReplacesNothing(t *testing.T) {
 		"lacks other.txt":                byTab.with(directory{"other.sql": "CREATE TABLE other (n int);\n"}),
 		"has 1 fields for 3":             byTab.with(directory{"photos.txt": "1,a,1\n"}),
 		"cut short":                      byTab.with(directory{"photos.txt": "1\ta\t1"}),
+		"with --lines-terminated-by":     notes("1\tFern\r\n2\t\\N\r\n"),
+		"with --fields-enclosed-by":      notes("1\t\"Fern\"\n2\t\\N\n"),
+		"with --fields-escaped-by":       notes("1\tFern\n2\tNULL\n"),
+		"the file is empty":              rows(""),
 		"must name columns":              rows("1,\"Fern\"\n"),
 		"give --escapes none":            rows("\"id\",\"title\"\n1,\"D:\\shoots\"\n"),
 		"again without --csv-null-value": rows("\"id\",\"title\"\n1,NULL\n"),

@@ -22,7 +22,13 @@ const escapeLetters, escapedBytes = "0bnrtZ", "\x00\b\n\r\t\x1a"
 func (r *recordReader) readExported() (err error) {
 	for more := true; more; {
 		f := field{start: len(r.record), quoted: r.quotes != None && r.skip(`"`)}
-		if !f.quoted && r.skip(`\N`) {
+		if width := r.rawWidths[len(r.fields)]; width > 0 && !r.startsWithNull() {
+			f.escaped = true
+			for range width {
+				b, _ := r.next() // readExportedField reports an early end
+				r.record = append(r.record, b)
+			}
+		} else if !f.quoted && r.skip(`\N`) {
 			r.record = append(r.record, `\N`...)
 		}
 		more, err = r.readExportedField(&f)
@@ -30,6 +36,10 @@ func (r *recordReader) readExported() (err error) {
 		r.fields = append(r.fields, f)
 	}
 	return err
+}
+
+func (r *recordReader) startsWithNull() bool {
+	return r.startsWith(`\N`+string(r.separator)) || r.startsWith(`\N`+r.terminator)
 }
 
 // readExportedField reports whether the record goes on.

@@ -21,6 +21,8 @@ type export struct {
 	header  bool
 	// bareAreNumbers says that all text is in quotes.
 	bareAreNumbers bool
+	// options, if it is not nil, is shown each record.
+	options *tabOptions
 }
 
 // target is the column that a field is for, with what the INSERT has around its value. A field with no column is left out.
@@ -56,6 +58,9 @@ func (e *export) read(r *lineReader, sc *script, k *chunker) (rows int64, _ erro
 		at := e.Place
 		if err := e.recordReader.read(); err != nil || e.err != nil {
 			return 0, cmp.Or(e.err, err)
+		}
+		if e.options != nil {
+			e.options.note(&e.recordReader, at)
 		}
 		if rows == 0 {
 			if err := sc.beginRows(at, e.table); err != nil {
@@ -101,6 +106,8 @@ func readDumplingsRows(r *lineReader, f file, k chunker, sc *script) error {
 	e := export{table: sc.tables[f.stem()], header: true, bareAreNumbers: r.startsWith(`"`)}
 	if e.table == "" {
 		return badInput(r.Place, "the directory lacks %s-schema.sql, which would create the table for these rows", f.stem())
+	} else if r.atEnd() {
+		return badInput(r.Place, "the file is empty, so it was probably not copied whole; remove it if the table has no rows")
 	}
 	e.separator, e.escapes, e.quotes = ',', cmp.Or(sc.escapes, MySQLEscapes), None
 	if e.bareAreNumbers {
@@ -119,7 +126,15 @@ func readDumplingsRows(r *lineReader, f file, k chunker, sc *script) error {
 func (d *dumpReader) readTabRows(create statement, name string) error {
 	e := export{table: create.table}
 	e.separator, e.terminator, e.escapes, e.quotes = '\t', "\n", MySQLEscapes, None
-	for _, column := range definedColumns(d.script.modes.lex(create.text)) {
+	if d.script.escapes != MySQLEscapes {
+		e.options = &d.script.tabOptions
+	}
+	e.rawWidths = map[int]int{}
+	for i, column := range definedColumns(d.script.modes.lex(create.text)) {
+		if len(column) > 3 && column[1].Is("bit") && column[2].Is("(") {
+			bits, _ := strconv.Atoi(column[3].Text)
+			e.rawWidths[i] = (bits + 7) / 8
+		}
 		if column.has("generated") {
 			e.targets = append(e.targets, target{})
 		} else {

@@ -15,6 +15,9 @@ type recordReader struct {
 	escapes, quotes string // as in Config
 	terminator      string // of lines, if a program has exported the file; otherwise any line break is one
 
+	// rawWidths has, by a field's position, how many bytes an export writes for it with no escapes, as it does for a BIT.
+	rawWidths map[int]int
+
 	record []byte // the texts of the last record's fields
 	fields []field
 }

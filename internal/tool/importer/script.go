@@ -42,10 +42,11 @@ type script struct {
 	bulkLoading bulkLoading
 
 	// These are for directories that keep rows as delimited text.
-	escapes   string
-	tables    map[string]string                              // the name of the table that the files of a stem have created
-	definedBy map[string][]string                            // the columns of each of those
-	unread    map[string]func(func(*lineReader) error) error // reads each file that awaits a statement, by its name
+	escapes    string
+	tabOptions tabOptions
+	tables     map[string]string                              // the name of the table that the files of a stem have created
+	definedBy  map[string][]string                            // the columns of each of those
+	unread     map[string]func(func(*lineReader) error) error // reads each file that awaits a statement, by its name
 
 	collations        collations
 	source            source
@@ -146,6 +147,8 @@ func (sc *script) end(first Place) error {
 	case len(sc.unread) > 0:
 		return badInput(first, "no .sql file of the directory says what to do with %.400s; add the files that are missing, or move out those that are no part of the dump",
 			strings.Join(slices.Sorted(maps.Keys(sc.unread)), ", "))
+	case sc.tabOptions.suspected() != nil:
+		return sc.tabOptions.suspected()
 	case !sc.hasContent && !sc.fromMydumper:
 		return badInput(first, "the dump is empty")
 	}
