@@ -313,7 +313,10 @@ func levels(doc any) (deepest int64) {
 
 // settleValue reads the type of JSON_VALUE from a third argument, which stored definitions may have. For RETURNING, see jsonvalue.go.
 func settleValue(d *draft) sql.Type {
-	text := stringType(sql.Collation_utf8mb4_bin, 512)
+	text := stringType(sql.Collation_utf8mb4_0900_bin, 512)
+	if d.b.Rules == OldTableRules { // an old table must go on ignoring trailing spaces
+		text = stringType(sql.Collation_utf8mb4_bin, 512)
+	}
 	if len(d.args) < 3 {
 		return text
 	}

@@ -32,7 +32,7 @@ const (
 // session's query. It leaves out what MayMixNarrowText and ExceedsQuery find.
 func DiffersFromQuery(ctx *sql.Context, e Expr, rules Rules) bool {
 	readsDocumentAsTime := func(operand Expr, _ bool) bool { return kindOf(operand.Type()) == kindJSON }
-	if rules == OldTableRules && (convertsAny(e, types.Null, readsDocumentAsTime) || slices.ContainsFunc(e.Children(), hasWholeCast)) {
+	if rules == OldTableRules && (convertsAny(e, types.Null, readsDocumentAsTime) || slices.ContainsFunc(e.Children(), hasWholeCast) || Contains(e, isPaddedJSONValue)) {
 		return true
 	}
 	mayMakeOddDate := func(operand Expr, toDate bool) bool { return toDate && !kindOf(operand.Type()).isTemporal() }
@@ -52,6 +52,12 @@ func IsBelowLargestSigned(e Expr) bool {
 	v, _ := Constant(e)
 	n, ok := toInteger(v)
 	return ok && (n.negative || n.abs < math.MaxInt64)
+}
+
+// isPaddedJSONValue reports whether e is a JSON_VALUE whose text the old rules compare without its trailing spaces.
+func isPaddedJSONValue(e Expr) bool {
+	c, ok := e.(*call)
+	return ok && c.f.Name == "json_value" && kindOf(c.t).isString()
 }
 
 func hasWholeCast(e Expr) bool { return Contains(e, isWholeCast) }
