@@ -99,6 +99,8 @@ type Cluster struct {
 
 	// outdated has the rpc.IDs of older nodes that have said that they are tooOld. A starting node has yet to learn the cluster version.
 	outdated sync.Map
+	// couriers has a *clock.Courier for the rpc.ID of each peer that has needed one.
+	couriers sync.Map
 
 	mu      sync.Mutex
 	hints   map[base.DatabaseID]hint

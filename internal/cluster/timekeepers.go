@@ -152,6 +152,22 @@ func witnessesOf(keepers []*timekeeper) (witnesses []*clock.Witness) {
 	return witnesses
 }
 
+// Courier returns the clock of a peer that forwards statements, or nil if that might be frozen along with this node.
+func (c *Cluster) Courier(id rpc.ID) *clock.Courier {
+	var apart bool
+	c.Directory.Read(func(v *placement.View) { apart = sharesNoHost(c.cfg.Self, v.Nodes[id]) })
+	if !apart {
+		return nil
+	}
+	courier, _ := c.couriers.LoadOrStore(id, new(clock.Courier))
+	return courier.(*clock.Courier)
+}
+
+// sharesNoHost goes by the operator's word, since two virtual machines cannot tell whether they have one host.
+func sharesNoHost(a, b placement.Node) bool {
+	return a.Zone != "" && b.Zone != "" && a.Zone != b.Zone
+}
+
 // timekeeperCandidates returns the peers of this node's zone, and of others, in no order.
 func (c *Cluster) timekeeperCandidates() (near, far []rpc.ID) {
 	c.Directory.Read(func(v *placement.View) {

@@ -113,7 +113,7 @@ func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
 		return session.Cluster{}
 	}
 	limits := forward.Limits{Sessions: p.cfg.MaxConnections, RequestBytes: shares.packets, SpareBytes: spareForPackets(p.cfg.MemoryBytes)}
-	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster, Locate: p.cluster.Locate, Limits: limits, Standbys: p.cluster.Standbys, Suspension: p.suspensions}
+	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster, Locate: p.cluster.Locate, Limits: limits, Standbys: p.cluster.Standbys, Suspension: p.suspensions, Courier: p.cluster.Courier}
 }
 
 // status describes a node that serves alone as a cluster of one.

@@ -49,8 +49,13 @@ type finding struct {
 }
 
 func (f *finding) horizon(age time.Duration) Instant {
-	return max(f.account.horizon(age), min(f.disproved, f.last.asked)+1)
+	if age <= courierGrace {
+		return math.MaxInt64 / 2
+	}
+	return max(f.account.horizon(age-courierGrace), min(f.disproved, f.last.asked)+1)
 }
+
+func (f *finding) isOfPeer() bool { return f.resolution == 0 && f.last.told != 0 }
 
 func newQuestion(number uint64) *Question {
 	return &Question{number: number, answered: make(chan struct{})}
@@ -134,7 +139,7 @@ func (q *Question) Horizon(age time.Duration) Instant { return q.answer.horizon(
 // ShowsThawSince reports whether the peer that has answered has shown a freeze of seconds, at or after an instant.
 // The store's dates show none, as they may jump.
 func (q *Question) ShowsThawSince(at Instant) bool {
-	return q.answer.resolution == 0 && q.answer.thawed >= at
+	return q.answer.isOfPeer() && q.answer.thawed >= at
 }
 
 // Await returns once Horizon allows for every freeze before an Arrival, or else why ctx has ended.
@@ -169,7 +174,7 @@ func (p *Panel) Check(ctx context.Context) error {
 // Alone reports whether there is no peer, nor was at the last answer, so that each question costs a trip to the store. Silence does not make it so.
 func (p *Panel) Alone() bool { return p != nil && p.alone.Load() && p.Peers() == 0 }
 
-// Horizon returns the earliest instant that was less than age old, by the witness's clock, at the last answer.
+// Horizon returns the earliest instant that was less than age old, by the witness's clock, at the last answer and for courierGrace after it.
 func (p *Panel) Horizon(age time.Duration) Instant {
 	if p == nil || p.latest.Load() == nil {
 		return math.MinInt64 / 2

@@ -23,6 +23,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/parse"
 )
@@ -137,6 +138,8 @@ type Request struct {
 	Counts    Counts
 	// RowCount is ROW_COUNT(), if the statement before did not reach the other node. It needs version.Release030.
 	RowCount *int64
+	// Sent, unless it is zero, is the sender's monotonic clock after the client's request had arrived: see clock.Courier. It needs version.Release050.
+	Sent clock.Instant
 	Progress
 }
 
@@ -152,6 +155,7 @@ const (
 	spared
 	held
 	onReplica
+	hasSent // it follows the row count
 )
 
 // Progress is how far a statement got on the nodes that it has been to.
@@ -347,12 +351,15 @@ func (f frame) request(o *Request) frame {
 		f = f.state(o.State)
 	}
 	counted := o.Counts != Counts{}
-	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(held, o.Held).With(onReplica, o.OnReplica).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run)))
+	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(held, o.Held).With(onReplica, o.OnReplica).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run).With(hasSent, o.Sent != 0)))
 	if counted {
 		f = f.number(o.Counts.Conditions).number(o.Counts.Errors)
 	}
 	if o.RowCount != nil {
 		f = f.number(uint64(*o.RowCount))
+	}
+	if o.Sent != 0 {
+		f = f.number(uint64(o.Sent))
 	}
 	if o.Op != Run {
 		return append(f, byte(o.Op))
@@ -375,6 +382,9 @@ func (r reader) request() (o Request, statement []byte) {
 	}
 	if flags.Has(hasRowCount) {
 		o.RowCount = new(int64(r.Uvarint()))
+	}
+	if flags.Has(hasSent) {
+		o.Sent = clock.Instant(r.Uvarint())
 	}
 	if flags.Has(hasOp) {
 		if o.Op = Op(r.Byte()); o.Op == Run || o.Op > Ping {

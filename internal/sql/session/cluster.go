@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/standby"
 	"github.com/varvedb/varve/internal/cluster/suspension"
@@ -31,6 +32,8 @@ type Cluster struct {
 	// Locate returns the node that has a database, without opening it. It may be nil, and so may Suspension.
 	Locate     func(base.DatabaseID) rpc.ID
 	Suspension *suspension.Monitor
+	// Courier, unless it is nil, returns the clock of a peer that is known to share no host with this node, or nil.
+	Courier func(rpc.ID) *clock.Courier
 }
 
 // Roster gives each node a number, which goes in the IDs of its connections.
@@ -55,6 +58,9 @@ func (e *Engine) servePeers() {
 	e.forwarded = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Inbound) forward.Session {
 		s := e.newSession(v.Client, Conn{ID: v.Connection, Account: v.Account, Address: v.Address, Close: v.Close, AwaitHangUp: v.AwaitHangUp, Overtaken: v.Overtaken, ReadFile: v.ReadFile}, v.Peer())
 		s.vars.ResetToDefaults()
+		if e.cluster.Courier != nil {
+			s.courier = e.cluster.Courier(v.Peer())
+		}
 		return s
 	})
 	e.locks.Serve(e.system)
@@ -105,7 +111,7 @@ func (s *Session) Decode(statement []byte) (*parse.Statement, error) {
 
 // Handle implements forward.Session.
 func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result) error) (reply forward.Reply) {
-	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, spared: message.Spared, held: message.Held, onReplica: message.OnReplica, Progress: message.Progress}
+	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, spared: message.Spared, held: message.Held, onReplica: message.OnReplica, forwardedAt: message.Sent, Progress: message.Progress}
 	var result *Result
 	var err error
 	if message.State != nil {

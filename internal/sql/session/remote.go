@@ -66,6 +66,9 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 func (r *router) messageFor(req *request, lends bool) forward.Request {
 	s := r.local
 	message := forward.Request{Statement: req.Statement, Args: req.Args, Describe: req.Describe, Spared: req.spared, Held: req.held, OnReplica: req.onReplica, Counts: req.counts, Progress: req.Progress}
+	if r.remote.takesTime {
+		message.Sent = s.engine.system.Clock().Now()
+	}
 	if r.remote.stale {
 		message.State = new(s.export())
 		message.State.Flags &^= forward.Locking | forward.KeepsGlobalLocks // they speak of the sender, and a full node echoes the state

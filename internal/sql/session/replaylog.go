@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -21,6 +22,8 @@ import (
 type request struct {
 	planner.Input
 	counts forward.Counts // of the statement before, as the client's node has them
+
+	forwardedAt clock.Instant // by the clock of the client's node, or zero
 
 	forward.Progress
 	onReplica      bool // see replicas.go

@@ -107,7 +107,8 @@ type Session struct {
 	held     heldReplies
 
 	ranAsWrite bool
-	pingedAt   time.Time // by its client's node: see backdated.go
+	courier    *clock.Courier // the clock of its client's node, if that may stand in for a witness
+	pingedAt   time.Time      // by its client's node: see backdated.go
 }
 
 // core is what all of a session's parts share: who the client is, what it uses, and the request that is running.

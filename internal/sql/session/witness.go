@@ -45,7 +45,7 @@ func (e *Engine) SyncForLogin(ctx context.Context) error {
 // noteArrival lets the statements of a pipeline share a trip to the store, as they had all arrived before it. One that
 // changes the system asks for itself, since no log checks its account again.
 func (s *Session) noteArrival(req *request) {
-	s.arrival = s.engine.Witnesses().Arrival()
+	s.arrival = s.engine.Witnesses().ArrivalBy(s.courier, req.forwardedAt)
 	if s.conn.Arrival != nil && s.engine.Witnesses().Alone() && !s.prepared.named(req.Statement).Is(parse.ChangesSystem|parse.Administers) {
 		s.arrival = s.conn.Arrival()
 	}
