@@ -56,6 +56,11 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	// Turn it on, on every node, when the cluster spans zones or racks.
 	// Journal: journal/placement-by-capacity.md.
 	flags.StringVar(&o.Zone, "zone", "", "`name` of this node's zone or rack; standbys go in another, and room is kept for the loss of one")
+	// Gain: the witness that a read waits for is in this node's own zone, which saves one to two round trips between zones.
+	// Off because two virtual machines cannot tell whether they share a host, and so would be frozen together.
+	// Turn it on, on every node, if a zone has several nodes and you know their hosts.
+	// Journal: journal/no-wait-for-a-witness-under-a-lock.md.
+	flags.StringVar(&o.PhysicalHost, "physical-host", "", "`name` of the hardware that this node runs on; a peer of its zone on another can then be its witness")
 	// Gain: with this flag and the next two, clients reach their database's owner, where a commit takes about
 	// two thirds of the CPU of a forwarded one.
 	// Off because it needs a domain that the clients' resolver sends here, and an address of the balancer for each node.
@@ -101,6 +106,8 @@ func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err err
 		return cfg, usageError("--patience must be positive")
 	case !zoneName.MatchString(cfg.Zone):
 		return cfg, usageError("--zone takes up to 63 letters, digits, dots, hyphens and underscores")
+	case !zoneName.MatchString(cfg.PhysicalHost):
+		return cfg, usageError("--physical-host takes up to 63 letters, digits, dots, hyphens and underscores")
 	case cfg.LinkMbits < 1 || cfg.LinkMbits > 1e7:
 		return cfg, usageError("--link-speed must be from 1 to 10000000")
 	}

@@ -22,7 +22,7 @@ const (
 	// clockService answers each frame with a reading of the monotonic clock, as a varint, and then the machine's boot ID.
 	// Release 0.4.0 sends no ID, and ignores one.
 	clockService = "clock/1"
-	// timekeepers is how many a node has in its own zone, and in others, so that one can fail.
+	// timekeepers is how many a node has of each rank, so that one can fail.
 	timekeepers = 2
 )
 
@@ -83,19 +83,40 @@ func onLoopback(id rpc.ID) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// timekeeperLoop has peers of other zones asked, as they share no host with this node. Those of its own are spares until there is no other.
+// rank says how good a witness a peer is.
+type rank int
+
+const (
+	otherHost rank = iota // in this node's zone, and on another host
+	otherZone             // in another zone
+	sameZone              // in this node's zone, and perhaps on its host
+	ranks
+)
+
+func rankOf(self, peer placement.Node) rank {
+	switch {
+	case peer.Zone != self.Zone:
+		return otherZone
+	case sharesNoHost(self, peer):
+		return otherHost
+	}
+	return sameZone
+}
+
+// timekeeperLoop has the nearest peers asked that share no host with this node. Those that may share it are only read, until there is no other.
 func (c *Cluster) timekeeperLoop() {
-	var near, far []*timekeeper
+	var chosen [ranks][]*timekeeper
 	panel := clock.PanelOf(c.env.Clock)
 	machines := map[rpc.ID]*clock.Machine{}
 	var lacking lackOfWitnesses
 	for more := true; more; more = clock.Sleep(c.running, c.cfg.FailureTimeout/8) == nil {
-		nearIDs, farIDs := c.timekeeperCandidates()
-		near, far = c.refill(near, nearIDs, machines), c.refill(far, farIDs, machines)
-		if len(far) > 0 {
-			panel.SetPeers(witnessesOf(far), witnessesOf(near)...)
+		for r, candidates := range c.timekeeperCandidates() {
+			chosen[r] = c.refill(chosen[r], candidates, machines)
+		}
+		if apart := slices.Concat(chosen[otherHost], chosen[otherZone]); len(apart) > 0 {
+			panel.SetPeers(witnessesOf(apart), witnessesOf(chosen[sameZone])...)
 		} else {
-			panel.SetPeers(witnessesOf(near))
+			panel.SetPeers(witnessesOf(chosen[sameZone]))
 		}
 		lacking.note(c.log, panel.Arrival() != nil && panel.Peers() == 0)
 	}
@@ -165,21 +186,19 @@ func (c *Cluster) Courier(id rpc.ID) *clock.Courier {
 
 // sharesNoHost goes by the operator's word, since two virtual machines cannot tell whether they have one host.
 func sharesNoHost(a, b placement.Node) bool {
-	return a.Zone != "" && b.Zone != "" && a.Zone != b.Zone
+	differ := func(a, b string) bool { return a != "" && b != "" && a != b }
+	return differ(a.Zone, b.Zone) || differ(a.PhysicalHost, b.PhysicalHost)
 }
 
-// timekeeperCandidates returns the peers of this node's zone, and of others, in no order.
-func (c *Cluster) timekeeperCandidates() (near, far []rpc.ID) {
+// timekeeperCandidates returns the peers of each rank, in no order.
+func (c *Cluster) timekeeperCandidates() (candidates [ranks][]rpc.ID) {
 	c.Directory.Read(func(v *placement.View) {
 		for id, n := range v.Nodes {
-			if id == c.self || !id.Supports(version.Release040) || c.Peers.Health(id).Down() {
-				continue
-			} else if n.Zone == c.cfg.Self.Zone {
-				near = append(near, id)
-			} else {
-				far = append(far, id)
+			if id != c.self && id.Supports(version.Release040) && !c.Peers.Health(id).Down() {
+				r := rankOf(c.cfg.Self, n)
+				candidates[r] = append(candidates[r], id)
 			}
 		}
 	})
-	return near, far
+	return candidates
 }

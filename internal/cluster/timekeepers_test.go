@@ -27,6 +27,22 @@ func TestANodeCountsItsWitnesses(t *testing.T) {
 	eventually(t, "it has none", counts("0"))
 }
 
+func TestAPeerInTheSameZoneIsAskedOnlyIfItIsOnAnotherHost(t *testing.T) {
+	for hostOfA, want := range map[string]string{"": "1", "b's": "1", "another": "2"} {
+		t.Run(hostOfA, func(t *testing.T) {
+			r := newRig(t, func(cfg *server.Config) {
+				places := map[string][2]string{"a": {"east", hostOfA}, "b": {"east", "b's"}, "c": {"west", ""}}
+				cfg.Cluster.Zone, cfg.Cluster.PhysicalHost = places[cfg.Cluster.Name][0], places[cfg.Cluster.Name][1]
+			})
+			time.Sleep(failureTimeout / 2) // in which it would have taken both
+			eventually(t, "b has "+want, func() bool {
+				_, metrics := r.fetch("b", "/metrics")
+				return strings.Contains(metrics, "\nvarve_witnesses "+want+"\n")
+			})
+		})
+	}
+}
+
 // timeless is a bucket that can stop answering the question of the time, and nothing else.
 type timeless struct {
 	objstore.Bucket
@@ -162,5 +178,30 @@ func TestOnlyThePlainOKOfAWriteNeedsNoWitness(t *testing.T) {
 	silence(false)
 	for _, statement := range plain {
 		begun[statement].must("set varve_store_timeout = 60", "commit")
+	}
+}
+
+// While the forwarder's clock stands still, each of its requests seems to come just after the last question.
+func TestAForwarderInAnotherZoneStandsInForTheWitness(t *testing.T) {
+	for zoneOfC, want := range map[string]string{"west": "(10)", "east": "error 50004"} {
+		t.Run(zoneOfC, func(t *testing.T) {
+			forwarder := clock.NewFaulty(clock.System{})
+			r, silence := newWitnessRig(t, func(cfg *server.Config) {
+				cfg.Cluster.Zone, cfg.Cluster.PhysicalHost = "east", cfg.Cluster.Name
+				if cfg.Cluster.Name == "c" {
+					cfg.Cluster.Zone, cfg.Cluster.PhysicalHost, cfg.Clock = zoneOfC, "", forwarder
+				}
+			})
+			const read = "select v from t"
+			c := r.dial("c", impatientDSN).must("update t set v = 11", "update t set v = 10")
+			time.Sleep(100 * time.Millisecond)
+			forwarder.Set(0, -1)
+			c.must(read, read)
+			silence(true)
+			c.expect(want, read)
+			forwarder.Set(0, 0)
+			time.Sleep(100 * time.Millisecond)
+			c.expect("error 50004", read)
+		})
 	}
 }

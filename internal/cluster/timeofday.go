@@ -38,8 +38,8 @@ func (c *Cluster) timeOfDayLoop() {
 	for clock.Sleep(c.running, compareTimeEvery) == nil {
 		peers = slices.DeleteFunc(peers, func(id rpc.ID) bool { return c.Peers.Health(id).Down() })
 		if len(peers) == 0 {
-			near, far := c.timekeeperCandidates()
-			peers = append(far, near...)
+			ranked := c.timekeeperCandidates()
+			peers = slices.Concat(ranked[otherZone], ranked[otherHost], ranked[sameZone])
 		}
 		peers = c.compareTimeOfDay(peers[:min(len(peers), comparedPeers)])
 	}

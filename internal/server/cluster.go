@@ -36,6 +36,8 @@ type ClusterConfig struct {
 	// find it, if that is different. Name is by default that address too.
 	PeerListen, PeerAddress, Name string
 	FailureTimeout                time.Duration
+	// PhysicalHost, if it is known, names the nodes that may be frozen together with this one.
+	PhysicalHost string
 	// Zone names the nodes that may fail together with this one, and LinkMbits is the speed of its network.
 	Zone      string
 	LinkMbits int64
@@ -80,7 +82,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	address := cmp.Or(cfg.PeerAddress, advertise(listener.Addr()))
 	self := placement.Node{ID: rpc.ID(string(p.reader()) + "@" + address), Name: cmp.Or(cfg.Name, address), MySQL: advertise(p.MySQLAddr), CacheBytes: p.cacheBytes}
 	self.Store, self.StoreAddress = p.storeID, objstore.AddressHash(p.cfg.Bucket)
-	self.Zone, self.Capacity = cfg.Zone, p.capacity(nodeCfg.Env.MemtableBytes)
+	self.Zone, self.PhysicalHost, self.Capacity = cfg.Zone, cfg.PhysicalHost, p.capacity(nodeCfg.Env.MemtableBytes)
 	self.DNSAddress = cfg.DNS.Address
 	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID), self.StoreAddress)
 	p.cluster, err = cluster.Join(ctx, cluster.Config{

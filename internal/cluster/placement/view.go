@@ -26,7 +26,8 @@ type Node struct {
 	CutOff       bool   `json:"cutOff,omitempty"`   // from the store
 	Stranded     bool   `json:"stranded,omitempty"` // it cannot reach the owner of the system database
 
-	Zone string `json:"zone,omitempty"`
+	Zone         string `json:"zone,omitempty"`
+	PhysicalHost string `json:"physicalHost,omitempty"`
 	// DNSAddress is where the names of its databases lead, if it has one.
 	DNSAddress netip.Addr `json:"dnsAddress,omitzero"`
 	// Capacity leaves out the cache. A node of release 0.2.0 states none.
