@@ -71,6 +71,9 @@ const (
 
 	// This needs version.Release040.
 	MomentIsAge // State.Moment is how many microseconds ago the client asked for a snapshot of no database, so that clocks need not agree
+
+	// A node of release 0.4.0 ignores this, and never sets it.
+	WantsTime // the replying node would use Request.Sent
 )
 
 // Has reports whether flag is set.
@@ -138,7 +141,7 @@ type Request struct {
 	Counts    Counts
 	// RowCount is ROW_COUNT(), if the statement before did not reach the other node. It needs version.Release030.
 	RowCount *int64
-	// Sent, unless it is zero, is the sender's monotonic clock after the client's request had arrived: see clock.Courier. It needs version.Release050.
+	// Sent, unless it is zero, is the sender's monotonic clock after the client's request had arrived: see clock.Courier. It is only for a node that WantsTime.
 	Sent clock.Instant
 	Progress
 }

@@ -137,6 +137,7 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 		s.locks.ReleaseNamed()
 	}
 	reply.State, reply.Progress = s.export(), req.Progress
+	reply.State.Flags = reply.State.Flags.With(forward.WantsTime, s.courier != nil)
 	if reply.State.Flags.Has(forward.MomentIsAge) && !s.tx.asked.At.Equal(asked) {
 		reply.State.Moment = justAsked
 	}

@@ -66,7 +66,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 func (r *router) messageFor(req *request, lends bool) forward.Request {
 	s := r.local
 	message := forward.Request{Statement: req.Statement, Args: req.Args, Describe: req.Describe, Spared: req.spared, Held: req.held, OnReplica: req.onReplica, Counts: req.counts, Progress: req.Progress}
-	if r.remote.takesTime {
+	if r.remote.flags.Has(forward.WantsTime) {
 		message.Sent = s.engine.system.Clock().Now()
 	}
 	if r.remote.stale {

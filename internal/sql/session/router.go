@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/lockset"
@@ -42,7 +41,6 @@ type remoteSession struct {
 	link         *forward.Link // nil while statements run on this node
 	stopWatching func() bool
 	flags        forward.Flags // as of the last reply
-	takesTime    bool          // its node understands forward.Request.Sent
 	// stale means that the session has changed here since then.
 	stale bool
 	// missedStatement means that the last statement did not reach it, so it lacks that one's warnings.
@@ -207,7 +205,7 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 	}
 	link, err := forward.Dial(ctx, peers, node, r.identity())
 	if err == nil {
-		r.remote = remoteSession{link: link, stale: true, takesTime: node.Supports(version.Release050), stopWatching: context.AfterFunc(s.process.Context(), link.Close)}
+		r.remote = remoteSession{link: link, stale: true, stopWatching: context.AfterFunc(s.process.Context(), link.Close)}
 		s.vars.ExportAllNext()
 	}
 	return err
