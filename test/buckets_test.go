@@ -18,7 +18,7 @@ var writeBucket = flag.String("write-bucket", "", "`name` of a bucket to add to 
 
 // fillBucket is what every old bucket has been through. The pauses let the node
 // write two checkpoints, a heat map and archives, and its end leaves log in slots.
-// Only the buckets in withNotes have been through the statements on the table notes, and only those in withCaptions on captions.
+// Only the buckets in withNotes have been through the statements on the table notes, and likewise for captions and prints.
 var fillBucket = []struct {
 	statements string
 	pause      time.Duration
@@ -45,11 +45,14 @@ var fillBucket = []struct {
 	{`CREATE TABLE tags (name VARCHAR(20), PRIMARY KEY (name(3))); INSERT INTO tags VALUES (_utf8mb4 x'6165CC817871'), ('aexq');
 	CREATE TABLE captions (id INT PRIMARY KEY, body TEXT, labels JSON, FULLTEXT (body), KEY ((CAST(labels AS CHAR(20) ARRAY))));
 	INSERT INTO captions VALUES (1, 'The fougère, a FOUGERE', JSON_ARRAY('fern', -2.50, TRUE, DATE '2026-05-17', TIME '06:30')), (2, 'Straße', '[]');
+	SET sql_mode = 'STRICT_TRANS_TABLES'; CREATE TABLE prints (made DATE PRIMARY KEY, printed YEAR, recent BOOL AS (printed IN (24, 99)), KEY (recent));
+	INSERT INTO prints (made, printed) VALUES ('1961-00-00', 2024), ('1961-05-00', 1961), ('1961-04-30', 1999);
 	INSERT INTO sales VALUES (9)`, 0, false},
 }
 
 var (
-	withCaptions = []string{"2027-01-search.zip"}
+	withPrints   = []string{"2027-01-partial-dates.zip"}
+	withCaptions = append([]string{"2027-01-search.zip"}, withPrints...)
 	withNotes    = append([]string{"2027-01-typed-json.zip"}, withCaptions...)
 )
 
@@ -105,6 +108,10 @@ func TestOldBucketsOpen(t *testing.T) {
 			askOldBucket(t, node.MySQL, slices.Contains(withNotes, filepath.Base(path)))
 			if slices.Contains(withCaptions, filepath.Base(path)) {
 				expectRows(t, clustertest.Connect(t, node.MySQL, "shop"), "SELECT COUNT(*) FROM captions WHERE MATCH (body) AGAINST ('strasse') OR -2.5 MEMBER OF (labels)", "2")
+			}
+			if slices.Contains(withPrints, filepath.Base(path)) {
+				expectRows(t, clustertest.Connect(t, node.MySQL, "shop"), "SELECT GROUP_CONCAT(made ORDER BY made) FROM prints", "1961-00-00,1961-04-30,1961-05-00")
+				expectRows(t, clustertest.Connect(t, node.MySQL, "shop"), "SELECT COUNT(*) FROM prints FORCE INDEX (recent) WHERE recent = 0 AND printed NOT IN (24, 99)", "3")
 			}
 			upgradeWhole(t, r, node)
 			expectRows(t, clustertest.Connect(t, node.MySQL, "shop"), "SELECT COUNT(*), SUM(price) FROM photos WHERE title LIKE 'fougere%'", "2999|1128875.00")
