@@ -11,7 +11,7 @@ A tester who wrote none of this release had about 20 minutes: 4 to read the chan
 | An empty `.csv` in a directory of Dumpling's | `--replace` left an empty table. | Fixed. It is refused, as an empty dump is. |
 | An export whose first row is `sep=;` | The row was dropped as Excel's hint. | Fixed. |
 | `JSON_VALUE` without `RETURNING` had `utf8mb4_bin`. | `'X '` equalled `'X'`, `DISTINCT` merged them, and comparing it with the `RETURNING CHAR` of a dump got 1267. | Fixed. Old tables keep their collation, so a query no longer searches their indexes on it. Keeping those searches would have let an index change a result. |
-| A plain write that is sent behind a failed plain statement, when both reach a variable through triggers or views | With the owner paused, 2 shapes of 14 committed the old value. | Open, as a [known issue](../docs/known-issues.md#sessions). No fix was built. |
+| A plain write that is sent behind a failed plain statement, when both reach a variable through triggers or views | With the owner paused, 2 shapes of 14 committed the old value. | [Fixed afterwards](bugs/a-write-ran-behind-a-failed-function-or-call.md), by another hand. |
 
 Each fix has a test that failed before it. Of the three options of `mysqldump --tab`, the failures were seen with real dumps.
 

@@ -7,4 +7,6 @@
 - **Two more of the kind** came out while writing that list. A plain `INSERT` sets `LAST_INSERT_ID()`, and its trigger may set a variable, so only plain statements may follow a failed plain one.
   And a `SET` that failed inside a transaction was not guarded beyond the `ROLLBACK` that had been sent with it.
 - **Tests.** `TestNothingRunsThatWasSentBehindASetupThatAFaultHasFailed`, `TestOnlyPlainStatementsRunBehindAPlainOneThatAFaultHasFailed` and `TestASetupThatFailsInATransactionIsGuardedBeyondItsEnd`.
-- **Not taken.** Guarding plain statements too would disconnect every pipelining client at each failover. The price is that a trigger or a view which reads a variable is not looked into, when a plain statement whose own trigger sets it has failed.
+- **Not taken.** Guarding plain statements too would disconnect every pipelining client at each failover.
+- **A second tester found one more.** A plain write's trigger or view can read a variable that the failed statement's trigger was to set, and the client's node cannot see that from the syntax.
+  So such a request is marked as suspect, and the owner fails it with 50001 when it evaluates a user variable, or `LAST_INSERT_ID()` and its like. The test is `TestNoTriggerOrViewReadsWhatAFailedStatementWasToSet`.

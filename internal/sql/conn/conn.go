@@ -49,6 +49,9 @@ type Effects struct {
 	Run bool
 	// AsOf, unless it is zero, is the time as of which that command reads: that of a dump whose transaction was lost.
 	AsOf base.Timestamp
+	// Suspect says that a failed command may have been meant to change what the session keeps, such as a variable. The command
+	// that is to be run names nothing of that kind, but its triggers and views might, and it must fail if one of those reads any.
+	Suspect bool
 	// RollBack says to roll back any transaction that the command has opened.
 	RollBack bool
 	// Changed says that the session has changed without the knowledge of the node that ran its last command.
@@ -114,6 +117,7 @@ func (s *State) arrived(e Arrived) Effects {
 		return Effects{Err: err, Disconnect: true}
 	}
 	effects := s.passLoss(e)
+	effects.Suspect = effects.Run && s.setup.endangers != noDependents
 	if !effects.Run {
 		s.leaveOpener(e.Command, effects.Err, e.Followed)
 	}

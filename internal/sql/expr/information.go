@@ -19,8 +19,8 @@ var informationFunctions = []*Function{
 	naming("user session_user system_user", Accounts.Origin),
 	naming("current_user", Accounts.Definer),
 	fromLibrary("connection_id", "", Returns(types.Uint64), ReadsSession),
-	fromLibrary("found_rows", "", toInt64, ReadsSession),
-	fromLibrary("row_count", "", toInt64, ReadsSession),
+	readingKept(fromLibrary("found_rows", "", toInt64, ReadsSession)),
+	readingKept(fromLibrary("row_count", "", toInt64, ReadsSession)),
 	{Name: "last_insert_id", Operands: "[i", Traits: ReadsSession, Result: builtBy("BIGINT UNSIGNED", func(b *Builder, args []Expr) (Expr, error) {
 		return b.build([]*Function{getLastInsertID, setLastInsertID}[len(args)], args...)
 	})},
@@ -33,7 +33,7 @@ var informationFunctions = []*Function{
 }
 
 var (
-	getLastInsertID = fromLibrary("last_insert_id", "", Returns(types.Uint64), ReadsSession)
+	getLastInsertID = readingKept(fromLibrary("last_insert_id", "", Returns(types.Uint64), ReadsSession))
 	setLastInsertID = notingInsertID(fromLibrary("last_insert_id", "i", Returns(types.Uint64), ReadsSession|Varies|ActsAsSession))
 )
 

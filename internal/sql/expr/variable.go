@@ -110,7 +110,35 @@ func (b *Builder) variableAsText(v *UserVariable) Expr {
 	return text
 }
 
+// Keeper is a session that can tell when the values which it keeps from one statement to the next must not be relied on.
+type Keeper interface {
+	// CheckKept comes before each read of a user variable, of LAST_INSERT_ID() or of the like. Its error fails the statement.
+	CheckKept() error
+}
+
+func (env *Env) checkKept() error {
+	if keeper, ok := env.Ctx.Session.(Keeper); ok {
+		return keeper.CheckKept()
+	}
+	return nil
+}
+
+// readingKept makes a function one that reads what the session keeps.
+func readingKept(f *Function) *Function {
+	eval := f.Eval
+	f.Eval = func(a *Arguments) any {
+		if err := a.Env.checkKept(); err != nil {
+			return a.Fail(err)
+		}
+		return eval(a)
+	}
+	return f
+}
+
 func (u *UserVariable) Eval(env *Env) (any, error) {
+	if err := env.checkKept(); err != nil {
+		return nil, err
+	}
 	t, v, err := env.Ctx.GetUserVariable(env.Ctx, u.Name)
 	if err != nil || v == nil {
 		return nil, err

@@ -137,6 +137,7 @@ type Request struct {
 	Describe  bool
 	Spared    bool // it must not be refused for overload. Release 0.2.0 ignores this.
 	Held      bool // the sender can keep its reply back. Release 0.2.0 ignores this too.
+	Suspect   bool // it must fail if it reads what the session keeps. Release 0.4.0 ignores this.
 	OnReplica bool // it is a read that a replica should answer, if its database has any
 	Counts    Counts
 	// RowCount is ROW_COUNT(), if the statement before did not reach the other node. It needs version.Release030.
@@ -159,6 +160,7 @@ const (
 	held
 	onReplica
 	hasSent // it follows the row count
+	suspect
 )
 
 // Progress is how far a statement got on the nodes that it has been to.
@@ -354,7 +356,7 @@ func (f frame) request(o *Request) frame {
 		f = f.state(o.State)
 	}
 	counted := o.Counts != Counts{}
-	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(held, o.Held).With(onReplica, o.OnReplica).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run).With(hasSent, o.Sent != 0)))
+	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(held, o.Held).With(suspect, o.Suspect).With(onReplica, o.OnReplica).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run).With(hasSent, o.Sent != 0)))
 	if counted {
 		f = f.number(o.Counts.Conditions).number(o.Counts.Errors)
 	}
@@ -396,7 +398,7 @@ func (r reader) request() (o Request, statement []byte) {
 		return o, nil
 	}
 	o.Describe, o.Spared, o.Progress, o.Args = flags.Has(describes), flags.Has(spared), r.progress(), r.values()
-	o.Held, o.OnReplica = flags.Has(held), flags.Has(onReplica)
+	o.Held, o.OnReplica, o.Suspect = flags.Has(held), flags.Has(onReplica), flags.Has(suspect)
 	for i, arg := range o.Args { // a session may keep one, in a variable, and must not keep the whole frame with it
 		o.Args[i] = sqltypes.MakeTrusted(arg.Type(), bytes.Clone(arg.Raw()))
 	}

@@ -111,7 +111,7 @@ func (s *Session) Decode(statement []byte) (*parse.Statement, error) {
 
 // Handle implements forward.Session.
 func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result) error) (reply forward.Reply) {
-	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, spared: message.Spared, held: message.Held, onReplica: message.OnReplica, forwardedAt: message.Sent, Progress: message.Progress}
+	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, spared: message.Spared, held: message.Held, suspect: message.Suspect, onReplica: message.OnReplica, forwardedAt: message.Sent, Progress: message.Progress}
 	var result *Result
 	var err error
 	if message.State != nil {

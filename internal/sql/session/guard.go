@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/conn"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -23,9 +24,11 @@ func (s *Session) runIfAllowed(ctx context.Context, req *request, stream func(*R
 	s.guards.Mode = s.tx.mode
 	calm := s.guards.Calm()
 	if !calm {
-		if effects := s.tell(conn.Arrived{Command: s.commandOf(req), Pipeline: s.pipelineOf(req)}); !effects.Run {
+		effects := s.tell(conn.Arrived{Command: s.commandOf(req), Pipeline: s.pipelineOf(req)})
+		if !effects.Run {
 			return nil, effects.Err
 		}
+		req.suspect = effects.Suspect
 	}
 	began := conn.Transaction{Mode: s.tx.mode, Provisional: s.tx.showedProvisional, Moment: s.tx.snapshotMoment()}
 	result, err := s.runAnywhere(ctx, req, stream)
@@ -98,6 +101,14 @@ func (s *Session) NoteFailure(st *parse.Statement, unparsed string, err error) {
 	failed.Opening = parse.OpeningOf(unparsed, s.vars.Parser)
 	failed.InTransaction, _ = s.InTransaction()
 	s.tell(failed)
+}
+
+// CheckKept implements expr.Keeper. No handler can catch its error.
+func (s *Session) CheckKept() error {
+	if req := s.run.request; req == nil || !req.suspect {
+		return nil
+	}
+	return s.run.fail(sqlerr.NotCommitted.New("A trigger or a view reads a variable, or LAST_INSERT_ID(), that a command which failed may have been meant to set"))
 }
 
 // DependsOnHearing is conn.State.DependsOnHearing.

@@ -65,7 +65,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 // messageFor adds to a request whatever the other node has missed of the session.
 func (r *router) messageFor(req *request, lends bool) forward.Request {
 	s := r.local
-	message := forward.Request{Statement: req.Statement, Args: req.Args, Describe: req.Describe, Spared: req.spared, Held: req.held, OnReplica: req.onReplica, Counts: req.counts, Progress: req.Progress}
+	message := forward.Request{Statement: req.Statement, Args: req.Args, Describe: req.Describe, Spared: req.spared, Held: req.held, Suspect: req.suspect, OnReplica: req.onReplica, Counts: req.counts, Progress: req.Progress}
 	if r.remote.flags.Has(forward.WantsTime) {
 		message.Sent = s.engine.system.Clock().Now()
 	}

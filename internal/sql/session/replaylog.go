@@ -36,6 +36,7 @@ type request struct {
 
 	early             bool // it was sent before the last one was answered
 	followedByAnother bool // and the next has arrived
+	suspect           bool // see conn.Effects.Suspect
 	held              bool // its reply can be kept back: see held.go
 
 	time time.Time // for NOW()

@@ -70,7 +70,10 @@ func (s *Session) Origin() (user, host string, ok bool) {
 func currentRole(a *expr.Arguments) any { return sessionOf(a.Env.Ctx).access.CurrentRoles() }
 
 func lastCommitTime(a *expr.Arguments) any {
-	if s := sessionOf(a.Env.Ctx); s.tx.lastCommit.Seq != 0 {
+	s := sessionOf(a.Env.Ctx)
+	if err := s.CheckKept(); err != nil {
+		return a.Fail(err)
+	} else if s.tx.lastCommit.Seq != 0 {
 		return s.tx.lastCommit.Time.String()
 	}
 	return nil

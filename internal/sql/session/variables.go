@@ -59,7 +59,7 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 	} else if name == "timestamp" {
 		return float64(ctx.QueryTime().UnixMicro()) / 1e6, nil
 	} else if name == "last_insert_id" || name == "identity" {
-		return uint64(s.GetLastQueryInfo().LastInsertId.Load()), nil
+		return uint64(s.GetLastQueryInfo().LastInsertId.Load()), s.CheckKept()
 	} else if name == "warning_count" || name == "error_count" {
 		return s.conditionCount(name)
 	}

@@ -40,6 +40,32 @@ func TestOnlyPlainStatementsRunBehindAPlainOneThatAFaultHasFailed(t *testing.T) 
 	observer.expect("empty", "select * from t")
 }
 
+func TestNoTriggerOrViewReadsWhatAFailedStatementWasToSet(t *testing.T) {
+	r, observer := newOpenerRig(t)
+	observer.must("create table parent (id int primary key auto_increment)",
+		"create trigger fails before insert on parent for each row set @x = interrupted()",
+		"create function recalled() returns int no sql return @x", "create view recalling as select recalled() id",
+		"create table copies (id int)")
+	const parent = "insert into parent values ()"
+	for _, body := range []string{
+		"set new.id = @x", "set new.id = last_insert_id()", "set new.id = @@identity", "set new.id = (select id from recalling)",
+		"begin declare continue handler for sqlexception do 0; set new.id = @x; end",
+	} {
+		observer.must("create trigger copies before insert on copies for each row " + body)
+		c := r.dialRaw()
+		c.expectAhead("ok", "set @x = 7")
+		c.expectAhead("1317 50001 50001 [0]", parent, "insert into copies values (0)", "insert into t select id from recalling", "select count(*) from t")
+		observer.expect("empty", "select * from copies")
+
+		c.expectAhead("ok", "insert into copies values (0)") // now that its client has heard
+		observer.must("drop trigger copies", "delete from copies")
+	}
+}
+
+func TestForwardedTriggersReadNothingThatAFailedStatementWasToSet(t *testing.T) {
+	TestNoTriggerOrViewReadsWhatAFailedStatementWasToSet(t)
+}
+
 func TestASetupThatFailsInATransactionIsGuardedBeyondItsEnd(t *testing.T) {
 	r, observer := newOpenerRig(t)
 	c := r.dialRaw()
