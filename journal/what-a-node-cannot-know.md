@@ -20,7 +20,7 @@ A wait shows nothing more, and there is nobody left to ask. So only that much is
 
 **The loss of one object is only a cost.** A quiet log [gets a closing segment](bugs/a-deleted-last-segment-went-unnoticed.md#the-closing-segment), and the loss is then named. If the node dies or loses the store in the half second before that, one deletion still goes unnoticed.
 The pair above shows that nothing short of a second object before the acknowledgement can cure this: the owner may die as its reply leaves, so a closing segment that is sent sooner only narrows the case.
-[We built that second object in two ways](bugs/a-deleted-last-segment-went-unnoticed.md#three-guards-that-failed). Each misses the target for every commit, and only raises the number of deletions that go unnoticed from one to two. So the one object is part of the assumption.
+[We built that second object in two ways](bugs/a-deleted-last-segment-went-unnoticed.md#three-guards-that-failed). Each misses the target for every commit, and only raises the number of deletions that go unnoticed from one to two. That shows a cost and is no proof, so the case stays a [known issue](../docs/known-issues.md).
 
 ## An error that no witness sees
 

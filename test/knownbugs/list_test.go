@@ -65,8 +65,7 @@ func TestEveryReproductionSaysHowItsBugShows(t *testing.T) {
 // unfixable are the reproductions that journal/what-a-node-cannot-know.md argues have no fix, and how many cases it covers in each.
 var unfixable = map[string]int{
 	"testdata/go/engine/db/deleted_end_of_a_log_goes_unnoticed_test.go":  1,
-	"testdata/go/engine/db/deleted_last_segment_goes_unnoticed_test.go":  1,
-	"testdata/go/engine/db/unseen_error_shifts_a_restore_test.go":        4,
+	"testdata/go/engine/db/unseen_error_shifts_a_restore_test.go":        1,
 	"testdata/go/cluster/copy_at_the_same_address_keeps_commits_test.go": 1,
 }
 
