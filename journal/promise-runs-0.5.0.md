@@ -1,6 +1,6 @@
 # The check of the promises in 0.5.0
 
-A tester who wrote none of the release read its riskiest changes, and tried them on real processes for 45 minutes. **It found no lost commit and no wrong answer.**
+A tester who wrote none of the release read its riskiest changes, and tried them on real processes for 40 minutes. **It found no lost commit and no wrong answer.**
 The changes were the witness that a commit waits for in the log's queue, the reading of a store's dates, folded pins, idle marks, forks of the feed, the purge of the cache,
 the failover of a zone, the guards in `sql/conn`, and promise 72.
 
@@ -35,6 +35,10 @@ The store had S3's dates unless a row says otherwise. A freeze stops a node's cl
 | 0ae22297 | 24 databases, rolling to and from 0.4.0 | 90 | 10,829 | 52 | | 1,955, [from 0.4.0's clock](#finds) |
 | 02ea727b | all faults, on a store of 50-200 ms | 80 | 14,958 | 22 | 316, 0 | 0 |
 | 02ea727b | freezes after which the witnesses answer late, so that a queued commit stopped its log four times | 70 | 9,589 | 20 | 154, 122 | 0 |
+| 02ea727b | the rolling run of 24 databases, with the dates of GCS, which 0.4.0 reads rightly | 90 | 11,355 | 55 | | 0 |
+| 02ea727b | all faults, on a store of 50-200 ms | 100 | 17,010 | 29 | 396, 0 | 0 |
+| 120b0434 | all faults; this was the last run | 45 | 17,819 | 14 | 176, 0 | 0 |
+| | **all 17 runs** | | **320,781** | **553** | | |
 
 ## Aimed trials
 
@@ -48,7 +52,7 @@ The store had S3's dates unless a row says otherwise. A freeze stops a node's cl
 | 600 branches and restores of a source that is being rewritten, with a retention of 10 s. Most are dropped, and then the source. | 3a684e9e, 35888e21 | The 20 that were kept were whole from empty caches. Once all were dropped, their rows left the caches within 15 s, and the store within 11 minutes. |
 | Ten adoptions of older copies, with readers that resume by GTID and by file | 35888e21 | 108 resumed and ended with exactly the table, and 150 were refused. Four of those had only commits that the copy had. |
 | One zone of three, with two nodes, is killed, paused or cut off, with etcd and without | 3a684e9e | Its databases took writes again after 2.3 to 3.6 s. |
-| 15 kinds of setup are sent ahead with 7 kinds of write, through 25 faults | 35888e21 | Of 10,387 batches, none committed an old value, half of a transaction, or in the wrong database. |
+| 15 kinds of setup are sent ahead with 7 kinds of write, through 39 faults | 35888e21, 120b0434 | Of 17,705 batches, none committed an old value, half of a transaction, or in the wrong database. |
 | 20 clients write a hot row, and read it back in 15 ways | 3a684e9e, 35888e21 | No two of 2,336 holders overlapped. |
 
 ## Finds
@@ -56,7 +60,7 @@ The store had S3's dates unless a row says otherwise. A freeze stops a node's cl
 None is a loss or a wrong answer of this release.
 
 - **A 0.4.0 node beside S3's dates still dates commits up to a second ahead during a roll**, if it has no NTP. That is [the bug which this release fixes](how-stores-date-replies.md).
-  The checker printed its first 24 violations, which were all of this kind, and a recount found 1,620 such commits among those that write a journal row. The rest were not examined. The late dates stopped when the one old node that followed the store's clock ended, and no new node corrected its clock. Of 72 recoveries, 17 were refused.
+  The checker printed its first 24 violations, which were all of this kind, and a recount found 1,620 such commits among those that write a journal row. The rest were not examined. The late dates stopped when the one old node that followed the store's clock ended, and no new node corrected its clock. Of 72 recoveries, 17 were refused. With the dates of GCS, the same run had no violation.
 - **Dropped copies leave the store one generation at a time.** Each waited about a minute for a pass over the shared logs, which at first looked like a folded pin that was never released.
 - **A node and a spare that have both been frozen can leave most of a run in doubt.** The times are refused, as promised.
 - **In four runs with freezes, no log reported that a queued commit had failed its condition**, probably because a witness on loopback answers first. That took a run in which the witnesses were paused at each thaw.
