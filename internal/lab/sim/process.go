@@ -93,9 +93,9 @@ func (w *world) start(name, disk string) *process {
 	d := w.dice(name)
 	machine, rate := w.plan.clocks.draw(d)
 	p := &process{world: w, name: name, disk: disk, clock: machine, rate: rate, store: w.store.Bucket(name), sendsLate: d.chance(0.5)}
-	habit := simstore.S3
-	if w.plan.clocks != checked { // one of Azure's dates spans all of clock.MaxError, and so cannot hold a wrong clock to that
-		habit = oneOf(w.dice("dates"), simstore.S3, simstore.S3, simstore.GCS, simstore.Azure)
+	habit := oneOf(w.dice("dates"), simstore.S3, simstore.S3, simstore.GCS, simstore.Azure)
+	if w.plan.clocks == checked && habit == simstore.Azure { // one of its dates spans all of clock.MaxError, and so cannot hold a wrong clock to that
+		habit = simstore.GCS
 	}
 	if c, ok := machine.(*ntpClock); ok {
 		p.store = simstore.Dated{Bucket: p.store, Now: c.dates.Wall, Habit: habit}
