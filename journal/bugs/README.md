@@ -10,6 +10,30 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 ## Notes on bugs that are still open
 
 
+## Since release 0.4.0
+
+- [256 branches took away every restore](branches-took-away-restores.md)
+- [A counter showed one number to several open transactions](a-counter-showed-one-number-twice.md)
+- [A dropped database stayed in the disk cache](a-dropped-database-stayed-in-the-disk-cache.md)
+- [A lone node's open transaction outlasted a freeze](a-lone-nodes-transaction-outlasted-a-freeze.md)
+- [A quiet node took its clock's error with it (partly open)](a-quiet-node-took-its-error-with-it.md)
+- [A recovery of a cluster to a time left out its idle databases](a-recovery-to-a-time-left-out-idle-databases.md)
+- [A store could stop being atomic unnoticed](a-store-stopped-being-atomic.md)
+- [A write ran behind a failed function, `CALL` or `SET autocommit`](a-write-ran-behind-a-failed-function-or-call.md)
+- [A zone that was cut off attacked healthy nodes when it returned](a-returning-zone-attacked-healthy-nodes.md)
+- [Acts that destroy history or grant SUPER were not logged](dangerous-acts-were-not-logged.md)
+- [An adopted copy reused the feed's positions](an-adopted-copy-reused-the-feeds-positions.md)
+- [An import passed over files of rows](an-import-passed-over-files-of-rows.md)
+- [An import stored MySQL's escapes as text](an-import-stored-mysqls-escapes-as-text.md)
+- [Certificates went unchecked](certificates-went-unchecked.md)
+- [DDL invented values and dropped defaults](ddl-invented-values-and-dropped-defaults.md)
+- [Debezium's snapshot could not set its isolation level](debeziums-snapshot-could-not-set-its-isolation-level.md)
+- [Machines that booted together lost their witnesses](machines-that-booted-together-lost-their-witnesses.md)
+- [Notes outlived their database](notes-outlived-their-database.md)
+- [Replies after a pause shifted a corrected clock](replies-after-a-pause-shifted-a-corrected-clock.md)
+- [The rare values that differed from MySQL's](rare-values-mended-or-chosen.md)
+- [Three statements that applications could not run](three-statements-that-applications-could-not-run.md)
+
 ## Since release 0.3.0
 
 - [@@last_insert_id was always 0](last-insert-id-variable-was-always-zero.md)
