@@ -238,7 +238,7 @@ func comparedDate(beside sql.Type, constant bool) *Function {
 		} else if kindOf(x.t).isNumber() {
 			if r := x.moment(a.Env); r.ok && (!isZeroDate(r.Time) || x.decimal(nil).IsZero()) {
 				return r.Time
-			} else if d := r.incomplete; d != nil && d.clock == 0 && d.year > 0 {
+			} else if d := r.incomplete; d != nil && d.clock == 0 && d.year > 0 && x.float(nil) >= leastDateNumber {
 				return partial.Date(d.year, d.month, d.day)
 			}
 			return amongDates(x.decimal(nil), beside)

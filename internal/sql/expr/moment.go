@@ -72,13 +72,16 @@ func (a *Arguments) incompleteDate(i int) (incompleteDate, bool) {
 	return *r.incomplete, true
 }
 
+// leastDateNumber stands for 2000-01-01. MySQL reads no smaller number as a date, not even as a partial one.
+const leastDateNumber = 101
+
 // partialDate returns the value that stands for x, if its reading is an incomplete date that MySQL would keep and that Varve can.
 // A table's own expressions make none of text or of a number, since they must go on computing what they always have.
 func (x value) partialDate(env *Env, r reading) (time.Time, bool) {
 	d := r.incomplete
 	if t, isDate := x.v.(time.Time); isDate || d == nil || d.clock != 0 || r.trailing || r.offset {
 		return t, isDate && d != nil
-	} else if env == nil || env.Rules != QueryRules || env.refusesPartialDate() || kindOf(x.t).isNumber() && x.float(nil) < 101 {
+	} else if env == nil || env.Rules != QueryRules || env.refusesPartialDate() || kindOf(x.t).isNumber() && x.float(nil) < leastDateNumber {
 		return time.Time{}, false
 	}
 	return partial.Date(d.year, d.month, d.day), true
