@@ -38,6 +38,8 @@ func datingOf(server string) clock.Dating {
 		return clock.ClaimsAmazon
 	case strings.Contains(server, "Windows-Azure-Blob"), strings.Contains(server, "Microsoft-HTTPAPI"):
 		return clock.Stale
+	case server == "VERSITYGW": // its library, fasthttp, renews the date once a second, and not on the tick
+		return clock.Stale
 	}
 	return clock.Unknown
 }
