@@ -1,10 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
@@ -29,6 +32,8 @@ const (
 	longestUnused = 24 * time.Hour
 	// spareLooksEvery is how often a spare that has a cache reads the names from the store.
 	spareLooksEvery = 10 * time.Minute
+	// parallelSearches bounds the dropped databases whose manifests are being read at once.
+	parallelSearches = 64
 )
 
 type purger struct {
@@ -63,24 +68,18 @@ func (g *purger) round(ctx context.Context) error {
 	if state == nil {
 		return err
 	}
+	dropped := slices.DeleteFunc(owners, func(id base.DatabaseID) bool { return !state.IsNameless(id) })
+	copies, err := g.livingCopies(ctx, state, dropped)
+	if err != nil {
+		return err
+	}
 	purges, shared := map[base.DatabaseID]cache.Purge{}, map[base.DatabaseID]sharedSource{}
-	for _, id := range owners {
-		if !state.IsNameless(id) {
+	for i, id := range dropped {
+		if copies[i] == nil {
+			purges[id] = cache.PurgeAll
 			continue
 		}
-		source, known := g.shared[id]
-		if !known {
-			source.purged = time.Now()
-		}
-		if !known || state.IsNameless(source.copy) {
-			var found bool
-			if source.copy, found, err = g.livingCopy(ctx, state, id); err != nil {
-				return err
-			} else if !found {
-				purges[id] = cache.PurgeAll
-				continue
-			}
-		}
+		source := sharedSource{copy: *copies[i], purged: cmp.Or(g.shared[id].purged, time.Now())}
 		if time.Since(source.purged) > min(longestUnused, state.Retention(id, g.cfg.Retention)) {
 			purges[id], source.purged = cache.PurgeUnused, time.Now()
 		}
@@ -112,6 +111,28 @@ func (g *purger) names(ctx context.Context, owners []base.DatabaseID) (*system.S
 	}
 	g.spareLooked = time.Now()
 	return system.Decode(snapshot.Scan(ctx, kv.Span{}, kv.Ascending))
+}
+
+// livingCopies returns a living copy of each dropped database, or nil for one that has none. To find
+// a manifest takes about ten trips to the store, so hundreds of drops would take minutes in turn.
+func (g *purger) livingCopies(ctx context.Context, state *system.State, dropped []base.DatabaseID) ([]*base.DatabaseID, error) {
+	copies := make([]*base.DatabaseID, len(dropped))
+	searches, ctx := errgroup.WithContext(ctx)
+	searches.SetLimit(parallelSearches)
+	for i, id := range dropped {
+		if source, known := g.shared[id]; known && !state.IsNameless(source.copy) {
+			copies[i] = &source.copy
+			continue
+		}
+		searches.Go(func() error {
+			living, found, err := g.livingCopy(ctx, state, id)
+			if found {
+				copies[i] = &living
+			}
+			return err
+		})
+	}
+	return copies, searches.Wait()
 }
 
 // livingCopy finds a database that has a name, or is about to get one, and was copied from a source, directly or not.
