@@ -162,3 +162,15 @@ With the other computing steps that makes over 20,000 s for twelve cores, which 
   the listeners in `server` (which assume `*net.TCPConn`), the raw sockets of `wire` and `quota`, the dialers of `rpc`, `takeover` and `directory`, the pipe of `quota.Runtime`, and etcd itself.
   `rpctest.Wire` would also have to stop cutting with a mutex.
 - **`soak` and `make faults` stay.** No other rig holds the engine at 20,000 commits a second while it watches memory and disk, and the cases of `make faults` have not been shown to be among `verify`'s.
+
+### The first whole run of this schedule
+
+It ran on `0d6f646e`, and took 31 minutes, so **the aim of 20 is missed**. Other tests shared the machine for its first ten minutes and its last seven. Six of its steps failed, in five ways, and the tests of no single change had shown any of them.
+
+| step | failure | outcome |
+|---|---|---|
+| `fuzz` | The full sweep found that 2.5 beside a date was read as 2000-00-02. | Fixed. |
+| `conformance` | `varve doctor` refused versitygw, whose dates lag by a steady part of a second. | Fixed: its dates are read as up to a second old. |
+| `promisecheck` | Idle nodes did not fall silent in 90 s. The cache's purge read the manifests of about 250 dropped databases in turn. | Fixed: it reads them side by side. A seed that had failed was then silent within 30 s. |
+| `verify`, `verify-provisional` | A restore found no commit within the retention. | See the bugs' index. |
+| `promises-azure` | A restarted node's probe of the saturated emulator timed out for 70 s. | **Not fixed.** It [has happened before](promise-runs.md#a-node-that-could-not-start-on-a-starved-azurite). The simulations now fill the idle time of its cores, which may make it likelier. |

@@ -34,7 +34,7 @@ It was given dates that are rounded down, since [it misreads S3's](how-stores-da
 
 The reads' p99 of 0.4.0 was 12 to 15 ms in the first three rows, and once 83. [A shorter lead](a-shorter-lead.md) gave that up for 30 ms of every commit.
 The four databases sent 190 to 193 PUTs a second, which is about $630 a month each. On loopback, release 0.3.0 had a p99 of 139 to 146 ms there. We have not traced the difference.
-Their owner used 12 of its 14 cores, and waited for a witness, which 0.3.0 did not.
+The nodes used 12 cores, where the owner had 14, and the owner waited for a witness, which 0.3.0 did not.
 
 ## Where the time goes
 **The limit.** No commit can beat the store's 50 ms. But at $1,300 a month the log may send 100 segments a second, and a commit waits for the quickest of those that carry it.
@@ -62,7 +62,7 @@ At `locked` and on the defaults it is the queue at a few hot rows, which are off
 
 **What stands in the way.**
 
-- **The median** is 14 to 18 ms over the limit. About 12 of those are the lead, and a shorter one costs the reads their target.
+- **The median** is 14 to 18 ms over the limit. The lead, the witness and the statements share those, in parts that we have not timed. A shorter lead costs the reads their target.
 - **`locked` through any node** holds the hottest row for each forwarded statement's trip. Only fewer trips under the lock, or clients that go to the owner, can help.
 - **Forwarding** is the cost: with clients at the owner, `locked` takes 0.92-0.99 ms of CPU and 0.4 KB across zones, and through any node 1.45-1.48 ms and 5.6-6.0 KB. A third of those clients were direct, so a forwarded commit costs about 1.8 times a direct one, against a target of 1.3.
 - **On the quick store** a read takes 4 ms and a commit 15, of which the store takes about 6. We have not split the rest among the trips to the owner and to its witness.
