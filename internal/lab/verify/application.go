@@ -29,7 +29,9 @@ func (r *run) startApplication(ctx context.Context, main workload.Config) (stop 
 		machine.Kill()
 		os.RemoveAll(dir)
 	}
-	reference, err := machine.StartNode(ctx, "reference", "--memory", "2GiB", "--cache-size", "256MiB", "--retention", "1m")
+	// The reference has no peer, so without --trust-clock each statement would wait for the store, and replays would fall behind.
+	// It has no successor either, so no freeze can make its replies stale.
+	reference, err := machine.StartNode(ctx, "reference", "--memory", "2GiB", "--cache-size", "256MiB", "--retention", "1m", "--trust-clock")
 	if err != nil {
 		return stop, err
 	}

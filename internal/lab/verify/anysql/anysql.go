@@ -56,6 +56,8 @@ type Application struct {
 	uploaders atomic.Int64
 	// restoring puts off reviews, so that the reference does not pass the moment of the restore.
 	restoring atomic.Bool
+	// finishingSince is when Run was told to finish, by the record's clock. It is zero before then, and once Run has returned.
+	finishingSince atomic.Int64
 
 	commits, inDoubt, replies, indexes, rewrites, imports, restores, snapshots, tickets, attacks atomic.Int64
 }
@@ -124,6 +126,7 @@ func (a *Application) Prepare(ctx context.Context) error {
 // Run drives load, and judges it as it goes, until finish is closed.
 func (a *Application) Run(ctx context.Context, finish <-chan struct{}) {
 	var clients sync.WaitGroup
+	defer a.finishingSince.Store(0)
 	defer clients.Wait()
 	repeat := func(pause time.Duration, do func(*client)) {
 		c := a.newClient(ctx)
@@ -144,6 +147,20 @@ func (a *Application) Run(ctx context.Context, finish <-chan struct{}) {
 	repeat(time.Second, func(c *client) { c.failed(c.holdSnapshot(finish)) })
 	for range 3 {
 		repeat(time.Second, func(c *client) { c.failed(c.takeTicket()) })
+	}
+	select {
+	case <-finish:
+		a.finishingSince.Store(int64(a.Record.Now()))
+	case <-ctx.Done():
+	}
+}
+
+// checkFinishing wants the cluster to have done all of the clients' work within Patience of the
+// load's end, since when no fault has been in force. The reference may take longer.
+func (a *Application) checkFinishing(work string) {
+	since := time.Duration(a.finishingSince.Load())
+	if late := a.Record.Now() - since; since != 0 && late > a.Patience {
+		a.Record.Alarm(serviceReturns, "%.1fs after the load had ended, a client was still busy with %.200s", late.Seconds(), work)
 	}
 }
 

@@ -187,6 +187,7 @@ func (c *client) ask(s statement) (string, error) {
 		c.uploading = true
 		c.app.uploaders.Add(1)
 	}
+	defer c.app.checkFinishing(s.sql)
 	return s.run(c.ctx, c.conn)
 }
 
@@ -205,6 +206,7 @@ func (c *client) failed(err error) {
 	if err == nil {
 		return
 	}
+	c.app.checkFinishing(err.Error())
 	if fair, unless := judgeError(err, uploaders); !fair {
 		now := c.app.Record.Now()
 		text := fmt.Sprintf("at %.3fs, in %s: %v", now.Seconds(), c.app.Database, err)

@@ -1,12 +1,18 @@
 package anysql
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/lab/verify/record"
+	"github.com/varvedb/varve/internal/lab/verify/workload"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/quota"
@@ -34,4 +40,33 @@ func TestALackOfResourcesNeedsItsCause(t *testing.T) {
 			t.Errorf("%v with %d uploaders: fair is %t, unless %q", err, c.uploaders, fair, unless)
 		}
 	}
+}
+
+func TestAFairErrorIsABreachLongAfterTheLoadHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "record.json.gz")
+		writer, err := record.Create(path, record.Header{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := &Application{Config: Config{Config: workload.Config{Patience: time.Minute, Record: writer}}}
+		failAfter := func(pause time.Duration, text string) {
+			time.Sleep(pause)
+			a.newClient(t.Context()).failed(errors.New(text))
+		}
+		failAfter(5*time.Minute, "under load")
+		a.finishingSince.Store(int64(writer.Now()))
+		failAfter(59*time.Second, "in time")
+		failAfter(2*time.Second, "too late")
+		if err := writer.Close(); err != nil {
+			t.Fatal(err)
+		}
+		r, err := record.Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(r.Alarms) != 1 || r.Alarms[0].Rule != serviceReturns || !strings.HasSuffix(r.Alarms[0].Text, "too late") {
+			t.Errorf("the alarms are %v", r.Alarms)
+		}
+	})
 }

@@ -41,6 +41,7 @@ func ballastSums(table string, rows int) (query statement, want string) {
 func (c *client) runJob(text string) (changed int64, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, jobLimit)
 	defer cancel()
+	defer c.app.checkFinishing(text)
 	result, err := c.conn.ExecContext(ctx, text)
 	if errors.Is(err, context.DeadlineExceeded) {
 		c.app.Record.Alarm(serviceReturns, "%s had not ended after %v", text, jobLimit)

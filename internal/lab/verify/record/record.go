@@ -58,7 +58,7 @@ const (
 	Register Kind = "register" // one statement, on a list that only such statements write
 	Restore  Kind = "restore"  // a reading of a past moment, which owes nothing to real time
 	Branch   Kind = "branch"
-	Settle   Kind = "settle" // the last commit, after which none is in doubt
+	Settle   Kind = "settle" // a commit after the load, which leaves none in doubt
 	Final    Kind = "final"  // the books and images that go with Record.Lists
 )
 

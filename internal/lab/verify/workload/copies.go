@@ -218,11 +218,20 @@ func (w *Workload) insist(c *client, kind record.Kind, do func() error) {
 	}
 }
 
+func (c *client) commitOnceMore() error {
+	if err := c.use(c.w.Database); err != nil {
+		return err
+	}
+	return c.framed(autocommit, func() error { return c.upsert(c.warmKey()) })
+}
+
 // RestoreWhole reads all of one more restore, and then the earliest copy again,
 // whose source may since have let go of that history. Call it after Run.
 func (w *Workload) RestoreWhole(ctx context.Context) {
 	c := w.newClient(ctx, 1<<33)
 	defer c.hangUp()
+	// A restore aims at a commit, and all of the load's may have left retention while other clients were finishing.
+	w.insist(c, record.Settle, c.commitOnceMore)
 	w.insist(c, record.Restore, func() error {
 		var r replica
 		err := c.restore(&r, true)
@@ -241,12 +250,7 @@ func (w *Workload) Audit(ctx context.Context) {
 	c := w.newClient(ctx, 1<<34)
 	defer c.hangUp()
 	// A commit in doubt is settled once a later one has been acknowledged.
-	w.insist(c, record.Settle, func() error {
-		if err := c.use(w.Database); err != nil {
-			return err
-		}
-		return c.framed(autocommit, func() error { return c.upsert(c.warmKey()) })
-	})
+	w.insist(c, record.Settle, c.commitOnceMore)
 	w.insist(c, record.Final, func() error {
 		if err := c.use(w.Database); err != nil {
 			return err
