@@ -172,5 +172,5 @@ It ran on `0d6f646e`, and took 31 minutes, so **the aim of 20 is missed**. Other
 | `fuzz` | The full sweep found that 2.5 beside a date was read as 2000-00-02. | Fixed. |
 | `conformance` | `varve doctor` refused versitygw, whose dates lag by a steady part of a second. | Fixed: its dates are read as up to a second old. |
 | `promisecheck` | Idle nodes did not fall silent in 90 s. The cache's purge read the manifests of about 250 dropped databases in turn. | Fixed: it reads them side by side. A seed that had failed was then silent within 30 s. |
-| `verify`, `verify-provisional` | A restore found no commit within the retention. | See the bugs' index. |
+| `verify`, `verify-provisional` | A restore found no commit within the retention. | The checker's reference [had become slow](bugs/a-slow-reference-outlasted-retention.md). The checker is mended, and the slowness of a lone node is a known issue. |
 | `promises-azure` | A restarted node's probe of the saturated emulator timed out for 70 s. | **Not fixed.** It [has happened before](promise-runs.md#a-node-that-could-not-start-on-a-starved-azurite). The simulations now fill the idle time of its cores, which may make it likelier. |

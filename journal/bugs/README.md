@@ -18,6 +18,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A lone node's open transaction outlasted a freeze](a-lone-nodes-transaction-outlasted-a-freeze.md)
 - [A quiet node took its clock's error with it (partly open)](a-quiet-node-took-its-error-with-it.md)
 - [A recovery of a cluster to a time left out its idle databases](a-recovery-to-a-time-left-out-idle-databases.md)
+- [A slow reference outlasted retention](a-slow-reference-outlasted-retention.md)
 - [A store could stop being atomic unnoticed](a-store-stopped-being-atomic.md)
 - [A write ran behind a failed function, `CALL` or `SET autocommit`](a-write-ran-behind-a-failed-function-or-call.md)
 - [A zone that was cut off attacked healthy nodes when it returned](a-returning-zone-attacked-healthy-nodes.md)
