@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/value"
@@ -73,7 +74,7 @@ type Request struct {
 	Mode txnmode.Mode
 	// Changes has what has changed in the session since this Runner last heard, or all of it for a new Runner.
 	Changes SessionChanges
-	Ticket  Ticket
+	Ticket  ticket.Ticket
 	// Budget is how long the request may yet wait in queues, on every node together.
 	Budget time.Duration
 
@@ -86,13 +87,6 @@ type Request struct {
 	MayHold bool
 	// CommitID is set if the request may commit.
 	CommitID CommitID
-}
-
-// Ticket is a transaction's place in every queue. It survives retries, replays, forwarding and moves, so the oldest transaction always finishes.
-type Ticket struct {
-	Tenant base.DatabaseID
-	Born   base.Timestamp // by the clock of the client's node; a wrong clock costs only fairness
-	Nonce  uint64         // breaks ties
 }
 
 // CommitID names the commits of one request, so that a later owner can say whether they were made.
