@@ -45,6 +45,8 @@ type EnvConfig struct {
 	// Turn it on in a node that serves many databases. varve serve does, unless it has --shared-log=false.
 	// Journal: journal/shared-log.md.
 	Sharing *sharedlog.Config
+	// LogStores says where quick logs are kept. If it is nil, no quick log can be started or read. Otherwise the Env must be closed.
+	LogStores wal.LogStores
 	// OpenStore opens the other stores that backups and recoveries name. If it is nil, none can be used.
 	OpenStore backup.Opener
 	// DueBackups, unless it is nil, returns the manifest.BackupPin.For of each backup that should follow a database. It must not wait.
