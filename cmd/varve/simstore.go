@@ -66,20 +66,20 @@ their flags, at /_simstore/faults. Counts and costs are at /_simstore/stats.`,
 	// Journal: journal/simulated-store.md.
 	flags.BoolVar(&options.sync, "sync", false, "sync every write, to survive power loss as well as kill -9")
 	flags.Uint64Var(&options.seed, "seed", 0, "seed of the faults (default random)")
-	flags.StringVar(&options.profile, "profile", "typical", "`kind` of latency: typical, quick (5 ms) or correlated (one for each quarter second)")
+	flags.StringVar(&options.profile, "profile", "typical", "`kind` of latency: typical, quick (5 ms), zonal (median 5 ms, p99 10) or correlated (one for each quarter second)")
 	addFaultFlags(flags, &options)
 	return cmd
 }
 
 // applyProfile sets the latencies that no flag has set.
 func (o *simstoreOptions) applyProfile(flags *pflag.FlagSet) error {
-	profiles := map[string]simstore.Faults{"typical": simstore.Typical(), "quick": simstore.Quick(), "correlated": simstore.Correlated()}
+	profiles := map[string]simstore.Faults{"typical": simstore.Typical(), "quick": simstore.Quick(), "zonal": simstore.Zonal(), "correlated": simstore.Correlated()}
 	profile, found := profiles[o.profile]
 	if !found {
-		return usageError("unknown profile %q: want typical, quick or correlated", o.profile)
+		return usageError("unknown profile %q: want typical, quick, zonal or correlated", o.profile)
 	}
 	if !flags.Changed("latency") {
-		o.faults.Latency = profile.Latency
+		o.faults.Latency, o.faults.Skewed = profile.Latency, o.faults.Skewed || profile.Skewed
 	}
 	if !flags.Changed("latency-period") {
 		o.faults.LatencyPeriod = profile.LatencyPeriod
@@ -94,6 +94,7 @@ func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
 	share := func(p *float64, name, usage string) { flags.Float64Var(p, name, *p, "`share` of "+usage) }
 
 	delay(&f.Latency, "latency", "`delay` of a whole round trip, bandwidth aside")
+	flags.BoolVar(&f.Skewed, "skewed", false, "take the range of --latency for the median and the p99 of a log-normal distribution")
 	delay(&f.LatencyPeriod, "latency-period", "`time` for which all requests share one latency; 0 gives each its own")
 	share(&f.Slow, "slow", "requests that take --slow-by longer")
 	delay(&f.SlowBy, "slow-by", "extra `delay` of a slow request")

@@ -19,6 +19,8 @@ type Faults struct {
 	// Latency is the whole round trip, bandwidth aside. A request takes effect
 	// at a random point within it.
 	Latency Delay `json:"latency"`
+	// Skewed makes the latency log-normal, with Latency.Min as its median and Latency.Max as its 99th percentile.
+	Skewed bool `json:"skewed"`
 	// LatencyPeriod, unless it is zero, makes latencies move together: all the
 	// requests that arrive in one such period share one draw of Latency.
 	LatencyPeriod Delay `json:"latency-period"`
@@ -103,6 +105,14 @@ func Typical() Faults {
 func Quick() Faults {
 	f := Typical()
 	f.Latency = Fixed(5 * time.Millisecond)
+	return f
+}
+
+// Zonal is a log store, such as one of S3's directory buckets. Its median is 5 ms, and its 99th percentile 10 ms.
+func Zonal() Faults {
+	f := Typical()
+	f.Latency, f.Skewed = Delay{5 * time.Millisecond, 10 * time.Millisecond}, true
+	f.PrefixWrites, f.PrefixReads = 0, 0
 	return f
 }
 
@@ -205,6 +215,15 @@ func Between(shortest, longest time.Duration) Delay { return Delay{shortest, lon
 
 func (d Delay) draw(rng *rand.Rand) time.Duration {
 	return d.Min + time.Duration(rng.Float64()*float64(d.Max-d.Min))
+}
+
+// drawSkewed takes Min for the median of a log-normal distribution, and Max for its 99th percentile.
+func (d Delay) drawSkewed(rng *rand.Rand) time.Duration {
+	const deviationsAtP99 = 2.326
+	if d.Min == 0 {
+		return 0
+	}
+	return time.Duration(float64(d.Min) * math.Pow(float64(d.Max)/float64(d.Min), rng.NormFloat64()/deviationsAtP99))
 }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -82,7 +82,7 @@ func (r *request) send(ctx context.Context, effect func() error) error {
 		if r.cutOff() {
 			return r.waitOutOutage(ctx)
 		}
-		result = effect()
+		result = s.apply(effect)
 	}
 	return r.reply(ctx, replyAt, result)
 }
@@ -92,7 +92,11 @@ func (r *request) drawLatency(arrival time.Time) time.Duration {
 	if period := r.faults.LatencyPeriod.Min; period > 0 {
 		rng = r.store.dice.rollFor(arrival.Truncate(period))
 	}
-	latency := r.faults.Latency.draw(rng)
+	draw := r.faults.Latency.draw
+	if r.faults.Skewed {
+		draw = r.faults.Latency.drawSkewed
+	}
+	latency := draw(rng)
 	if r.suffers(r.faults.Slow, "slow") {
 		latency += r.faults.SlowBy.draw(r.rng)
 	}

@@ -36,6 +36,8 @@ type Store struct {
 	meter   meter
 	closing chan struct{}
 	late    sync.WaitGroup
+	// emptying is held for reading by each request while it takes effect, so that none sees a part of the objects gone.
+	emptying sync.RWMutex
 
 	mu      sync.Mutex
 	faults  *Faults       // never modified, only replaced
@@ -108,6 +110,33 @@ func (s *Store) current() (f *Faults, changed <-chan struct{}) {
 // Stats returns what has been counted since New.
 func (s *Store) Stats() Stats { return s.meter.snapshot() }
 
+// Empty removes every object in one step, as if the store had lost its disks and come back.
+// Writes that are still on their way land afterwards.
+func (s *Store) Empty() error {
+	s.emptying.Lock()
+	defer s.emptying.Unlock()
+	s.meter.countFault("emptied")
+	for {
+		entries, err := s.backing.List(context.Background(), "", "", objstore.MaxBatch)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		for _, entry := range entries {
+			if err := s.backing.Delete(context.Background(), []string{entry.Name}); err != nil {
+				return err
+			}
+			s.meter.countStored(entry.Name, -1, -entry.Bytes) // not as a delete: whoever uses the name again is not to blame
+		}
+	}
+}
+
+// apply lets a request take effect.
+func (s *Store) apply(effect func() error) error {
+	s.emptying.RLock()
+	defer s.emptying.RUnlock()
+	return effect()
+}
+
 // Close fails waiting and future requests, and drops the late writes that are
 // not yet due. It leaves the backing bucket open.
 func (s *Store) Close() {
@@ -120,8 +149,8 @@ func (s *Store) Close() {
 	s.late.Wait()
 }
 
-// later runs apply at the given time, with nobody waiting for the result.
-func (s *Store) later(at time.Time, apply func() error) {
+// later runs effect at the given time, with nobody waiting for the result.
+func (s *Store) later(at time.Time, effect func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
@@ -129,7 +158,7 @@ func (s *Store) later(at time.Time, apply func() error) {
 	}
 	s.late.Go(func() {
 		if s.sleepUntil(context.Background(), at) == nil {
-			_ = apply()
+			_ = s.apply(effect)
 		}
 	})
 }

@@ -18,6 +18,7 @@ const (
 	controlPath = "/_simstore/"
 	faultsPath  = controlPath + "faults"
 	statsPath   = controlPath + "stats"
+	emptyPath   = controlPath + "empty"
 )
 
 const maxControlBytes = 1 << 20
@@ -42,6 +43,13 @@ func newControlHandler(store *simstore.Store) http.Handler {
 	mux.HandleFunc("PATCH "+faultsPath, change)
 	mux.HandleFunc("GET "+faultsPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, store.Faults()) })
 	mux.HandleFunc("GET "+statsPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, store.Stats()) })
+	mux.HandleFunc("POST "+emptyPath, func(w http.ResponseWriter, _ *http.Request) {
+		if err := store.Empty(); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		writeJSON(w, store.Stats())
+	})
 	return mux
 }
 
@@ -96,6 +104,11 @@ func (c Control) Patch(ctx context.Context, changes map[string]any) error {
 // NoOutage, lets it back.
 func (c Control) SetOutage(ctx context.Context, accessKey string, outage simstore.Outage) error {
 	return c.Patch(ctx, map[string]any{"client-outages": map[string]simstore.Outage{accessKey: outage}})
+}
+
+// Empty removes every object in one step.
+func (c Control) Empty(ctx context.Context) error {
+	return c.call(ctx, http.MethodPost, emptyPath, nil, new(simstore.Stats))
 }
 
 // Stats returns what the service has counted since it started.
