@@ -56,7 +56,7 @@ spec:
       serviceAccountName: varve
       # Links would define VARVE_* variables, which the program takes for flags.
       enableServiceLinks: false
-      # This covers the drain, and then the 90 s that SIGTERM needs.
+      # This covers VARVE_DRAIN_ON_STOP, and then the 90 s that stopping needs.
       terminationGracePeriodSeconds: 600
       securityContext:
         runAsNonRoot: true
@@ -92,12 +92,13 @@ spec:
             # Other nodes call these two in a failover, which must not wait for DNS.
             - {name: VARVE_PEER_LISTEN, value: "[$(POD_IP)]:7306"}
             - {name: VARVE_HTTP, value: "[$(POD_IP)]:8306"}
+            - {name: VARVE_DRAIN_ON_STOP, value: 8m} # waits for the new owners' caches to warm
             - {name: VARVE_MEMORY, value: 8GiB} # a tenth under the limit
             - {name: VARVE_CACHE_DIR, value: /var/cache/varve}
             - {name: VARVE_CACHE_SIZE, value: 200GiB} # with the next, within the volume
             - {name: VARVE_SPILL_SIZE, value: 64GiB}
           envFrom:
-            - secretRef: {name: varve} # VARVE_ROOT_PASSWORD and VARVE_CLUSTER_SECRET
+            - secretRef: {name: varve} # VARVE_CLUSTER_SECRET, and for a new store VARVE_ROOT_PASSWORD
           ports:
             - {name: mysql, containerPort: 3306}
             - {name: peer, containerPort: 7306}
@@ -120,9 +121,6 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 3
-          lifecycle:
-            preStop: # unlike SIGTERM, this waits for the new owners' caches to warm
-              exec: {command: [/usr/local/bin/varve, drain, --tls-skip-verify]} # no certificate names 127.0.0.1
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -36,7 +36,7 @@ func adminCommand(cmd *cobra.Command, run func(admin adminOptions, args []string
 	var admin adminOptions
 	flags := cmd.Flags()
 	flags.StringVar(&admin.server, "server", "127.0.0.1:3306", "MySQL `address` of any node")
-	flags.StringVar(&admin.user, "user", account.Root, "`account` to log in as, which for most commands needs SUPER; its password is $"+passwordVariable+", or for root $"+rootPasswordVariable)
+	flags.StringVar(&admin.user, "user", account.Root, "`account` to log in as, which for most commands needs SUPER or a staff privilege; its password is $"+passwordVariable+", or for root $"+rootPasswordVariable)
 	addTrustFlags(flags, &admin.trust)
 	asJSON := jsonFlag(cmd)
 	admin.addCompletions(cmd)

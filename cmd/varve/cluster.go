@@ -195,7 +195,8 @@ func newDrainCommand() *cobra.Command {
 		Long: `Move every database off a node, and give it no more until it restarts or --undo is given.
 
 The node is given by its name or address, and is by default the one at --server. It goes on
-forwarding its clients' statements. SIGTERM drains a node too, but waits less for caches to warm.`,
+forwarding its clients' statements. SIGTERM drains a node too, but waits less for caches to warm,
+unless the node has --drain-on-stop.`,
 		Example: `  varve drain node2
   varve drain node2 --undo`,
 		Args: cobra.MaximumNArgs(1),

@@ -107,7 +107,7 @@ func classifyAnswer(err error, answer *mysql.MySQLError) failure {
 	said := errors.New(answer.Message)
 	switch code := answer.Number; {
 	case code == accessDenied || code == needsPrivilege:
-		return failure{said, exitDenied, "Set " + rootPasswordVariable + " to root's password, or give --user an account that has SUPER and set " + passwordVariable + "."}
+		return failure{said, exitDenied, "Set " + rootPasswordVariable + " to root's password, or give --user an account that has the privilege and set " + passwordVariable + "."}
 	case code == unknownDatabase:
 		return failure{said, exitFailed, `"varve history" lists the databases, dropped ones too.`}
 	case code == noProcedure:

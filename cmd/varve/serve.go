@@ -43,6 +43,7 @@ type serveOptions struct {
 	logLevel                slog.Level
 	logFormat               string
 	longQueryTime           time.Duration
+	drainOnStop             time.Duration
 	askNTP, pipelineHotRows bool
 }
 
@@ -142,6 +143,11 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	// Journal: journal/a-lease-timed-by-a-witness.md.
 	flags.BoolVar(&options.TrustClock, "trust-clock", false, "answer without asking a peer or the store for the time; safe only if this machine's monotonic clock runs through every pause")
 	options.cluster.addFlags(flags)
+	// Gain: each database moves to a warm cache, as with varve drain, and the machine needs no account's password. Not measured.
+	// Off because a node then takes this much longer than 90 s to stop, and a supervisor that does not allow for that kills it.
+	// Turn it on in a cluster, and lengthen the supervisor's wait by as much, as deploy/kubernetes.yaml does.
+	// Journal: journal/staff-privileges.md.
+	flags.DurationVar(&options.drainOnStop, "drain-on-stop", 0, "how long the node may spend draining itself after SIGTERM, before the 90 s that it takes to stop")
 	flags.DurationVar(&options.longQueryTime, "long-query-time", variable.DefaultSlowAfter, "how long a statement of this node's clients may take before it is logged as slow")
 	// Gain: an account with SUPER cannot send the data anywhere else, nor have a node open any other address or directory. Not measured.
 	// Off because only the operator knows where backups go, and SUPER can drop or replace every database anyway.
@@ -213,6 +219,7 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	fmt.Fprintf(out, "varve: serving MySQL on %v and HTTP on %v\n", process.MySQLAddr, process.HTTPAddr)
 	select {
 	case <-ctx.Done():
+		process.Drain(options.drainOnStop)
 	case <-process.Ousted().Done():
 	}
 	return errors.Join(stopInTime(process.Close), context.Cause(process.Ousted()))

@@ -60,6 +60,6 @@ func (p *Process) top(ctx context.Context, args []string) ([][]string, error) {
 	if _, exists := p.system.Last().Lookup(args[0]); args[0] != "" && !exists {
 		return nil, sqlerr.UnknownDatabase.New("no database is called %q; varve status lists them", args[0])
 	}
-	text, err := json.Marshal(p.gatherer.Top(ctx, args[0], limit))
+	text, err := json.Marshal(p.gatherer.Top(ctx, args[0], limit).For(viewerOf(ctx)))
 	return [][]string{{string(text)}}, err
 }

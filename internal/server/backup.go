@@ -58,6 +58,10 @@ func (p *Process) openOtherStore(ctx context.Context, url string) (objstore.Buck
 // withURL first opens the store that an argument names. A URL that is refused may hold a secret, and so is kept out of the log.
 func (p *Process) withURL(argument int, run procedure) procedure {
 	return coded(func(ctx context.Context, args []string) ([][]string, error) {
+		if err := p.checkMayUse(ctx, args[argument]); err != nil {
+			args[argument] = "(refused)"
+			return nil, err
+		}
 		if _, err := p.lifecycleManager.Env.Stores.At(ctx, args[argument]); err != nil {
 			args[argument] = "(refused)"
 			return nil, sqlerr.WrongArguments.New("%v", err)

@@ -36,7 +36,7 @@ func (p *Process) commands() map[string]session.Command {
 	p.addFeedCommands(commands)
 	maps.Copy(commands, p.backupCommands())
 	for name, command := range commands {
-		command.Run = p.logged(name, command.Run)
+		command.Run, command.Staff = p.logged(name, command.Run), commandPrivileges[name]
 		commands[name] = command
 	}
 	return commands

@@ -4,8 +4,13 @@ import (
 	"context"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/txn"
 )
+
+var CommandPrivileges = commandPrivileges
+
+func (p *Process) Commands() map[string]session.Command { return p.commands() }
 
 // StoreAsEarlier writes descriptions, by key, behind the back of DDL, as an earlier build would have stored them.
 func (p *Process) StoreAsEarlier(ctx context.Context, database string, descriptions map[string]any) error {

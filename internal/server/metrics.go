@@ -32,7 +32,7 @@ func (p *Process) startMonitor(mux *http.ServeMux, env *db.Env) {
 	}
 	// Names are for administrators. The figures are for anybody, and so also for a login that cannot be checked just now.
 	named, unnamed := handler(true), handler(false)
-	forAdmins := p.forAdmins(named, unnamed)
+	forAdmins := p.forAdmins(named, named, unnamed)
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		if _, _, given := r.BasicAuth(); given && p.ready.Load() {
 			forAdmins.ServeHTTP(w, r)

@@ -76,11 +76,19 @@ func (p *Process) addOperatorCommands(commands map[string]session.Command) map[s
 	return commands
 }
 
+// viewerOf returns how much the caller of a command may see.
+func viewerOf(ctx context.Context) status.Viewer {
+	if session.CallerOf(ctx).IsSuper {
+		return status.Super
+	}
+	return status.Staff
+}
+
 func (p *Process) describe(ctx context.Context, _ []string) ([][]string, error) {
 	brief, cancel := context.WithTimeout(ctx, refreshLimit)
 	defer cancel()
 	p.system.Refresh(brief) // if it fails, the names that it has will do
-	s := p.gatherer.Gather(ctx)
+	s := p.gatherer.Gather(ctx).For(viewerOf(ctx))
 	text, err := json.Marshal(s.WithoutPlots())
 	return [][]string{{string(text)}}, err
 }

@@ -27,6 +27,21 @@ const (
 var errOutOfTime = sqlerr.Interrupted.New("Query execution was interrupted, as the node is stopping. " +
 	"The statement was undone, but a CALL keeps what it had committed")
 
+// Drain does to this node what varve drain does, but gives up after a limit. Close then hands over whatever is left.
+func (p *Process) Drain(limit time.Duration) {
+	if p.cluster == nil || limit <= 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(p.Ousted(), limit)
+	defer cancel()
+	p.cfg.Logger.Info("draining before it stops", "limit", limit)
+	if err := p.cluster.Drain(ctx, p.cluster.Peers.Self(), true); err != nil {
+		p.cfg.Logger.Warn("the drain did not finish", "err", err)
+	} else {
+		p.cfg.Logger.Info("drained")
+	}
+}
+
 // windDown hands databases over and lets running statements finish. Those that outlast its patience
 // are interrupted, as by KILL QUERY, since to close their database or connection would leave them in doubt.
 func (p *Process) windDown() {

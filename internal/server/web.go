@@ -16,6 +16,7 @@ import (
 
 	"github.com/soheilhy/cmux"
 
+	"github.com/varvedb/varve/internal/server/status"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
@@ -98,14 +99,15 @@ func (c *webConn) Close() error {
 
 func (p *Process) addAdminPages(mux *http.ServeMux) {
 	pages := http.NewServeMux()
-	pages.Handle("/", p.gatherer.Handler(true))
+	pages.Handle("/", p.gatherer.Handler(status.Super))
 	pages.HandleFunc("/debug/pprof/", pprof.Index)
 	pages.HandleFunc("/debug/pprof/goroutine", serveStacks)
 	pages.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	pages.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	// The page is most wanted in an outage of the store, when no login can be confirmed. Whoever was an
 	// administrator when this node last knew may then see the cluster's health, and no more of its tenants than a stranger may.
-	mux.Handle("GET /", p.forAdmins(pages, p.gatherer.Handler(false)))
+	// The profiler is not for staff, since a stack shows the arguments of its calls.
+	mux.Handle("GET /", p.forAdmins(pages, p.gatherer.Handler(status.Staff), p.gatherer.Handler(status.Unconfirmed)))
 }
 
 // serveStacks groups the stacks of a busy node, even if asked for each. To print each one Go stops the
@@ -118,8 +120,8 @@ func serveStacks(w http.ResponseWriter, r *http.Request) {
 	pprof.Index(w, r)
 }
 
-// forAdmins serves accounts that have the SUPER privilege. It uses unconfirmedPages if this node's accounts may be out of date.
-func (p *Process) forAdmins(pages, unconfirmedPages http.Handler) http.Handler {
+// forAdmins serves accounts that have SUPER or a staff privilege. It uses unconfirmedPages if this node's accounts may be out of date.
+func (p *Process) forAdmins(superPages, staffPages, unconfirmedPages http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if p.cfg.RequireTLS && r.TLS == nil {
 			http.Redirect(w, r, "https://"+r.Host+r.URL.RequestURI(), http.StatusTemporaryRedirect)
@@ -130,12 +132,14 @@ func (p *Process) forAdmins(pages, unconfirmedPages http.Handler) http.Handler {
 			return
 		}
 		confirmed := p.webLogins.current(p.engine.SyncForLogin)
-		switch {
-		case !p.admit(w, r):
-		case confirmed:
-			pages.ServeHTTP(w, r)
-		default:
+		switch admitted, isSuper := p.admit(w, r); {
+		case !admitted:
+		case !confirmed:
 			unconfirmedPages.ServeHTTP(w, r)
+		case isSuper:
+			superPages.ServeHTTP(w, r)
+		default:
+			staffPages.ServeHTTP(w, r)
 		}
 	})
 }
@@ -148,10 +152,10 @@ func (p *Process) explainNotReady(w http.ResponseWriter) {
 	http.Error(w, text+" See its log and /metrics.", http.StatusServiceUnavailable)
 }
 
-var errNotAdmin = errors.New("not the login of an account that has the SUPER privilege")
+var errNotAdmin = errors.New("not the login of an account that has SUPER or a staff privilege")
 
-// admit answers a request itself, unless it is from an account that has the SUPER privilege.
-func (p *Process) admit(w http.ResponseWriter, r *http.Request) bool {
+// admit answers a request itself, unless it is from an account that has SUPER or a staff privilege.
+func (p *Process) admit(w http.ResponseWriter, r *http.Request) (admitted, isSuper bool) {
 	login := account.Login{User: account.Root, Encrypted: r.TLS != nil}
 	login.Host, _, _ = net.SplitHostPort(r.RemoteAddr)
 	user, password, given := r.BasicAuth()
@@ -161,18 +165,21 @@ func (p *Process) admit(w http.ResponseWriter, r *http.Request) bool {
 	// No password will do only on this machine, and not for a foreign site whose name has been pointed at it.
 	local := isLoopback(login.Host) && isLoopback((&url.URL{Host: r.Host}).Hostname())
 	verify := func() error {
-		if (login.Password != "" || local) && account.IsAdmin(p.engine.Grants(), login) {
-			return nil
+		if login.Password != "" || local {
+			admitted, isSuper = account.IsStaff(p.engine.Grants(), login)
 		}
-		return errNotAdmin
+		if !admitted {
+			return errNotAdmin
+		}
+		return nil
 	}
 	// A browser first asks with no login at all, which is no guess.
 	if !given && verify() == nil || given && p.logins.Attempt(r.Context(), login.User, login.Host, verify) == nil {
-		return true
+		return true, isSuper
 	}
 	w.Header().Set("WWW-Authenticate", `Basic realm="Varve", charset="UTF-8"`)
-	http.Error(w, "Log in as root, or as another account that has the SUPER privilege.", http.StatusUnauthorized)
-	return false
+	http.Error(w, "Log in as root, or as another account that has the privilege VARVE_MONITOR or SUPER.", http.StatusUnauthorized)
+	return false, false
 }
 
 func isLoopback(host string) bool {

@@ -5,6 +5,7 @@ package conformance
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	apps "k8s.io/api/apps/v1"
@@ -76,11 +78,13 @@ func TestKubernetesObjectsAgree(t *testing.T) {
 		must(t, err)
 		return int64(bytes)
 	}
+	drain, err := time.ParseDuration(env["VARVE_DRAIN_ON_STOP"])
+	must(t, err)
 	for what, holds := range map[string]bool{
 		"every selector is the pods' labels": !slices.ContainsFunc(selectors, func(s map[string]string) bool { return !maps.Equal(s, template.Labels) }),
 		"the names of other objects exist":   m.set.Spec.ServiceName == m.members.Name && template.Spec.ServiceAccountName == m.account.Name,
 		"clients reach the node's port":      env["VARVE_LISTEN"] == fmt.Sprint(":", m.port(m.clients.Spec.Ports[0].TargetPort.StrVal)),
-		"the drain finds it by default":      env["VARVE_LISTEN"] == ":3306",
+		"it may drain, and then stop":        drain > 0 && drain+90*time.Second <= time.Duration(*template.Spec.TerminationGracePeriodSeconds)*time.Second,
 		"memory is a tenth under the limit":  size("VARVE_MEMORY") <= m.container.Resources.Limits.Memory().Value()*9/10,
 		"the cache is on the volume":         m.container.VolumeMounts[0].Name == claim.Name && m.container.VolumeMounts[0].MountPath == env["VARVE_CACHE_DIR"],
 		"the volume has room":                size("VARVE_CACHE_SIZE")+size("VARVE_SPILL_SIZE") <= claim.Spec.Resources.Requests.Storage().Value()*9/10,
@@ -97,6 +101,7 @@ type pod struct {
 	t     *testing.T
 	env   map[string]string
 	serve *exec.Cmd
+	log   strings.Builder // to be read once it has ended
 }
 
 func (p *pod) command(program string, args ...string) *exec.Cmd {
@@ -109,7 +114,7 @@ func (p *pod) command(program string, args ...string) *exec.Cmd {
 
 func (p *pod) start() {
 	p.serve = p.command("varve", p.container.Args...)
-	p.serve.Stderr = p.t.Output()
+	p.serve.Stderr = io.MultiWriter(p.t.Output(), &p.log)
 	must(p.t, p.serve.Start())
 	p.t.Cleanup(func() { p.serve.Wait() })
 	for _, probe := range []*core.Probe{p.container.StartupProbe, p.container.LivenessProbe, p.container.ReadinessProbe} {
@@ -155,12 +160,13 @@ func TestKubernetesPodsFormAClusterAndDrainBeforeTheyStop(t *testing.T) {
 		t.Errorf("the first pod's zone is not known: %v\n%s", err, out)
 	}
 
-	hook := first.container.Lifecycle.PreStop.Exec.Command
-	if out, err := first.command(hook[0], hook[1:]...).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %v\n%s", hook, err, out)
-	}
-	await(t, func(context.Context) error { return second.get("http", "/readyz/shop") })
+	root.SetMaxOpenConns(1) // which stays logged in
+	awaitExec("ALTER USER root IDENTIFIED BY 'one that no pod has'")
 	must(t, first.serve.Process.Signal(syscall.SIGTERM))
 	must(t, first.serve.Wait())
+	if before, _, _ := strings.Cut(first.log.String(), `msg="stopping`); !strings.Contains(before, "msg=drained") {
+		t.Error("the pod did not drain before it stopped")
+	}
+	await(t, func(context.Context) error { return second.get("http", "/readyz/shop") })
 	awaitExec("REPLACE INTO shop.t VALUES (1)")
 }

@@ -78,7 +78,7 @@ func (g *Gatherer) Gather(ctx context.Context) Status {
 
 func (g *Gatherer) gather(ctx context.Context) Status {
 	members, state := g.Cluster(), g.System.Last()
-	s := Status{Time: time.Now().UTC(), Warnings: []string{}, StepSeconds: metrics.Step.Seconds()}
+	s := Status{Time: time.Now().UTC(), Warnings: []string{}, StepSeconds: metrics.Step.Seconds(), keyless: map[string]string{}}
 	s.describeStore(state)
 	var reader sync.WaitGroup
 	reader.Go(func() { s.Windows = g.windows.get(ctx, state.Version, g.Windows) })
@@ -203,6 +203,7 @@ func (s *Status) addDatabase(named system.Database, pace int, members cluster.St
 	}
 	for _, row := range r.HotRows {
 		s.warn("%s: %v", d.Name, row)
+		s.keyless[s.Warnings[len(s.Warnings)-1]] = fmt.Sprintf("%s: %v", d.Name, withoutKey(row))
 	}
 	if d.FailedCommits > 0 {
 		s.warn("%s: %d commits have failed in the last %v", d.Name, d.FailedCommits, metrics.WaitsOver)

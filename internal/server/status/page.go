@@ -15,29 +15,16 @@ var page embed.FS
 // pageRows is the length of each of the page's lists.
 const pageRows = 12
 
-const unconfirmedLogin = "This node cannot reach the system database, so it has checked your login against the accounts that it last read. " +
-	"The names of databases, and all about their statements and rows, are hidden until it can."
-
 // Handler serves the page at /, and what it shows at /status.json and /top.json. It checks no login.
-// For one that may since have been revoked, it can be told to serve nothing of tenants' names, statements and data.
-func (g *Gatherer) Handler(confirmed bool) http.Handler {
+func (g *Gatherer) Handler(viewer Viewer) http.Handler {
 	files, _ := fs.Sub(page, "page")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /status.json", func(w http.ResponseWriter, r *http.Request) {
-		s := g.Gather(r.Context())
-		if !confirmed {
-			s = s.withoutTenants()
-			s.Warnings = append(s.Warnings, unconfirmedLogin)
-		}
-		sendJSON(w, s)
+		sendJSON(w, g.Gather(r.Context()).For(viewer))
 	})
 	mux.HandleFunc("GET /top.json", func(w http.ResponseWriter, r *http.Request) {
-		if confirmed {
-			sendJSON(w, g.Top(r.Context(), r.FormValue("database"), pageRows))
-		} else {
-			sendJSON(w, nil)
-		}
+		sendJSON(w, g.Top(r.Context(), r.FormValue("database"), pageRows).For(viewer))
 	})
 	return gzhttp.GzipHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Tenants choose the names that it shows, so nothing but its own files may run.

@@ -5,7 +5,6 @@ package status
 import (
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -30,6 +29,8 @@ type Status struct {
 	Nodes       []Node     `json:"nodes"`
 	Databases   []Database `json:"databases"`
 	Windows     []Window   `json:"restorable"`
+
+	keyless map[string]string // for each warning that quotes the key of a row, the same without that
 }
 
 // Figures sum up some recent activity.
@@ -127,20 +128,6 @@ func (s Status) WithoutPlots() Status {
 	s.Timeline, s.StepSeconds, s.Databases = nil, 0, slices.Clone(s.Databases)
 	for i := range s.Databases {
 		s.Databases[i].Rates = nil
-	}
-	return s
-}
-
-// withoutTenants keeps the nodes, and of the databases only their IDs and figures, which /metrics gives to anybody.
-func (s Status) withoutTenants() Status {
-	s.Warnings = slices.DeleteFunc(slices.Clone(s.Warnings), func(warning string) bool {
-		subject, _, _ := strings.Cut(warning, " ")
-		return !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == strings.TrimSuffix(subject, ":") }) ||
-			slices.ContainsFunc(s.Databases, func(d Database) bool { return strings.HasPrefix(warning, d.Name+": ") })
-	})
-	s.Databases, s.Windows = slices.Clone(s.Databases), []Window{}
-	for i, d := range s.Databases {
-		s.Databases[i].Name, s.Databases[i].HotRows = d.ID, nil
 	}
 	return s
 }

@@ -41,6 +41,9 @@ func Execute(ctx context.Context, cache *system.Cache, st *parse.Statement, acto
 		if err := state.ClusterVersion().Require(version.Release030, "A lock or a second password on an account"); err != nil && locksOrRetains(ast) {
 			return err
 		}
+		if err := state.ClusterVersion().Require(version.Release050, "A staff privilege"); err != nil && grantsStaff(ast) {
+			return err
+		}
 		return (&edit{tables, actor, spellings, defaultPlugin(state)}).apply(ast)
 	})
 	// These are what a retry gets if the first try was made, so they promise as much as its success would have.

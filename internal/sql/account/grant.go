@@ -171,7 +171,7 @@ func (a Actor) grantOf(named []sqlparser.Privilege, on sqlparser.PrivilegeLevel,
 		case p.Type == sqlparser.PrivilegeType_Usage:
 		case p.Type == sqlparser.PrivilegeType_All && len(named) == 1:
 			g.static, g.isAll = slices.Clone(g.possible()), true
-		case p.Type == sqlparser.PrivilegeType_Dynamic && !slices.Contains(dynamicPrivileges, name):
+		case p.Type == sqlparser.PrivilegeType_Dynamic && !slices.Contains(dynamicPrivileges, name) && !isStaff(name):
 			return g, unsupported(fmt.Sprintf("The privilege %.64s", strings.ToUpper(name)))
 		case p.Type == sqlparser.PrivilegeType_Dynamic && g.level == level{}:
 			g.dynamic = append(g.dynamic, name)

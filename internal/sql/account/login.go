@@ -84,10 +84,13 @@ func sameLogin(a, b *mysql_db.User) bool {
 	return IdentityOf(a) == IdentityOf(b) && demands(a) == demands(b)
 }
 
-// IsAdmin reports whether a login is good, and its account itself has the SUPER privilege.
-func IsAdmin(tables *Tables, login Login) bool {
+// IsStaff reports whether a login is good and its account itself has a staff privilege or SUPER, and whether it has SUPER.
+func IsStaff(tables *Tables, login Login) (isStaff, isSuper bool) {
 	user := Prove(tables, login)
-	return user != nil && !user.Locked && user.PrivilegeSet.Has(sql.PrivilegeType_Super)
+	if user == nil || user.Locked {
+		return false, false
+	}
+	return AnyStaff.AdmitsHolderOf(user.PrivilegeSet), user.PrivilegeSet.Has(sql.PrivilegeType_Super)
 }
 
 // hashLike hashes a password in the way that the user's own was.

@@ -30,7 +30,7 @@ var dynamicPrivileges = strings.Fields(`application_password_admin audit_abort_e
 	innodb_redo_log_archive innodb_redo_log_enable ndb_stored_user passwordless_user_admin persist_ro_variables_admin replication_applier
 	replication_slave_admin resource_group_admin resource_group_user role_admin sensitive_variables_observer session_variables_admin
 	set_user_id show_routine skip_query_rewrite system_variables_admin table_encryption_admin tp_connection_admin version_token_admin
-	xa_recover_admin`)
+	xa_recover_admin varve_backup varve_monitor varve_operate`)
 
 // grant parses what follows GRANT.
 func (g *grammar) grant() sqlparser.Statement {

@@ -103,6 +103,12 @@ func (c *Checker) HasGlobal(ctx *sql.Context, privilege sql.PrivilegeType) bool 
 	return all.Has(privilege) || all.Has(sql.PrivilegeType_Super)
 }
 
+// IsStaff is HasGlobal for any one of some staff privileges.
+func (c *Checker) IsStaff(anyOf account.Staff) bool {
+	c.asked++
+	return c.scope.confinedTo == "" && anyOf.AdmitsHolderOf(c.own.Privileges())
+}
+
 // Account returns the account whose privileges the session has, or nil. Any goroutine may call it.
 func (c *Checker) Account() *mysql_db.User { return c.own.Account() }
 

@@ -11,6 +11,7 @@ import (
 type Caller struct {
 	Account string // USER@HOST, as it was created
 	Client  string // the address that it connected from
+	IsSuper bool   // set only for a Command
 }
 
 type callerKey struct{}
@@ -41,5 +42,5 @@ func (c *core) caller() Caller {
 	if user := c.access.Account(); user != nil {
 		account = user.User + "@" + user.Host
 	}
-	return Caller{account, c.process.Address}
+	return Caller{Account: account, Client: c.process.Address}
 }

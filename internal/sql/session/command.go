@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -17,13 +18,14 @@ import (
 // commandSchema is the name under which commands are called: CALL varve.move(...).
 const commandSchema = "varve"
 
-// Command is an administrative procedure. It needs the SUPER privilege, and is
-// part of no transaction.
+// Command is an administrative procedure. It is part of no transaction.
 type Command struct {
 	Args int
 	// Optional is how many more arguments may follow. Run gets an empty string for each that was left out.
 	Optional int
 	Columns  []string // none, if it answers with a mere OK
+	// Staff are the privileges that may call it, besides SUPER.
+	Staff account.Staff
 	// ForTenants means that its first argument names a database, and that ALTER on that does in place of SUPER.
 	ForTenants bool
 	Run        func(ctx context.Context, args []string) (rows [][]string, err error)
@@ -41,8 +43,8 @@ func (a *administrator) command(req *request) (Command, bool) {
 
 func (a *administrator) runCommand(ctx *sql.Context, req *request, command Command) (*Result, error) {
 	switch {
-	case !command.ForTenants && !a.access.HasGlobal(ctx, sql.PrivilegeType_Super):
-		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
+	case !command.ForTenants && !a.access.IsStaff(command.Staff):
+		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the %v privilege for this operation", command.Staff)
 	case req.Describe:
 		return &Result{}, nil
 	case a.tx.main != nil:
@@ -55,7 +57,9 @@ func (a *administrator) runCommand(ctx *sql.Context, req *request, command Comma
 	if err != nil {
 		return nil, err
 	}
-	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, a.modes.AllowCommand), callerKey{}, a.caller()), args)
+	caller := a.caller()
+	caller.IsSuper = a.access.HasGlobal(ctx, sql.PrivilegeType_Super)
+	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, a.modes.AllowCommand), callerKey{}, caller), args)
 	if err != nil {
 		return nil, err
 	}
