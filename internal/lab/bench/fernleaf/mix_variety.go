@@ -120,13 +120,13 @@ func (r *run) prepareVisits(c *conn) error {
 }
 
 // visit is one try at a visit. An AutocommitLike whose outcome was unknown may count twice, so each try counts as begun.
-func (r *run) visit(c *conn, t *tenant, tx transaction, inDoubt *bool) (err error) {
+func (r *run) visit(c *conn, t *tenant, tx transaction, inDoubt *doubt) (err error) {
 	for _, id := range tx.liked {
 		t.likes[id].begun.Add(1)
 	}
 	if tx.writer == AutocommitLike {
 		err = c.changeOne(likePhoto, r.photoKey(tx.photoID))
-		r.noteDoubt(inDoubt, err)
+		r.noteDoubt(inDoubt, err, nil)
 		if mayHaveCommitted(err) {
 			t.doubtfulLikes.Add(1)
 		}

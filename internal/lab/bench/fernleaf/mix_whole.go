@@ -44,7 +44,7 @@ END`
 )
 
 // sellWhole is commitOnce for a sale that takes one round trip.
-func (r *run) sellWhole(c *conn, t *tenant, tx transaction, inDoubt *bool) error {
+func (r *run) sellWhole(c *conn, t *tenant, tx transaction, inDoubt *doubt) error {
 	var (
 		p     photo
 		sold  int64
@@ -58,7 +58,7 @@ func (r *run) sellWhole(c *conn, t *tenant, tx transaction, inDoubt *bool) error
 	case codeOf(err) == duplicateKey:
 		return resolveDoubt(c, *inDoubt, err)
 	case err != nil:
-		r.noteDoubt(inDoubt, err)
+		r.noteDoubt(inDoubt, err, nil)
 		return err
 	}
 	return errors.Join(count.check("sales of photo", tx.photoID, least, sold), r.checkPhoto(tx.photoID, p))

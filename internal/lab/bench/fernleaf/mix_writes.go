@@ -121,7 +121,7 @@ func (r *run) updateThenRead(c *conn, t *tenant, id int64) (p photo, sold int64,
 	if err := c.get(selectCounter, r.photoKey(id), &p.owner, &p.price, &p.title, &sold); err != nil {
 		return p, 0, err
 	}
-	if err := count.check("sales of photo", id, beforeUpdate+1, sold); err != nil && (sold <= beforeUpdate || r.OtherWriters == 0) { // see readCounter
+	if err := count.check("sales of photo", id, beforeUpdate+1, sold); err != nil && (sold <= beforeUpdate || !r.mayMispredict()) {
 		return p, 0, err
 	}
 	c.wrongIfCommitted = count.check("sales, in a transaction that committed, of photo", id, beforeRead+1, sold)

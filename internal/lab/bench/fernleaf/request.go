@@ -26,7 +26,7 @@ type request struct {
 	maxTries  int       // after which a refusal is final; zero is no limit
 	lastStart time.Time // after which the run no longer wants it
 	tries     int
-	inDoubt   bool // a try may have committed, so it cannot be dropped
+	inDoubt   doubt // a try may have committed, so it cannot be dropped
 }
 
 // serve calls try until it succeeds, as an application's request handler would.
@@ -45,7 +45,7 @@ func (r *run) serve(ctx context.Context, p *pool, req *request, try func(*conn) 
 		switch {
 		case !refused && remedyFor(err) == giveUp:
 			return err
-		case refused && req.maxTries > 0 && req.tries >= req.maxTries && !req.inDoubt:
+		case refused && req.maxTries > 0 && req.tries >= req.maxTries && !req.inDoubt.exists:
 			r.tally.lastFailure.Store(&err)
 			return errTurnedAway
 		case time.Since(start) > r.Patience:
@@ -71,7 +71,7 @@ func (r *run) tryInTurn(ctx context.Context, p *pool, req *request, try func(*co
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	if !req.inDoubt && time.Now().After(req.lastStart) {
+	if !req.inDoubt.exists && time.Now().After(req.lastStart) {
 		return errUnsent
 	}
 	req.tries++

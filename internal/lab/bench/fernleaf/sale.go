@@ -48,7 +48,7 @@ func (c *counter) check(what string, id, least, got int64) error {
 
 // sell returns once the sale has happened exactly once.
 func (r *run) sell(ctx context.Context, s sale) error {
-	t, p, inDoubt := r.tenants[s.database], r.photo(s.photoID), false
+	t, p, inDoubt := r.tenants[s.database], r.photo(s.photoID), doubt{}
 	t.counts[s.photoID].begun.Add(1)
 	err := r.retry(ctx, t.pool, func(c *conn) error {
 		return r.commitOnce(c, &inDoubt, func() error { return r.write(c, s) })
@@ -64,7 +64,7 @@ func (r *run) sell(ctx context.Context, s sale) error {
 // commitOnce is one try at a transaction whose statements insert a row under its
 // number. After a commit whose outcome is unknown the caller tries again: that key
 // is then either free or a duplicate, and no late arrival of the first try can make it both.
-func (r *run) commitOnce(c *conn, inDoubt *bool, statements func() error) error {
+func (r *run) commitOnce(c *conn, inDoubt *doubt, statements func() error) error {
 	c.wrongIfCommitted = nil
 	if _, err := c.exec("BEGIN"); err != nil {
 		return err
@@ -76,27 +76,35 @@ func (r *run) commitOnce(c *conn, inDoubt *bool, statements func() error) error 
 		return err
 	}
 	if _, err = c.exec("COMMIT"); err != nil {
-		r.noteDoubt(inDoubt, err)
+		r.noteDoubt(inDoubt, err, c.wrongIfCommitted)
 		return err
 	}
 	return c.wrongIfCommitted
 }
 
+// doubt is what is known of a transaction's tries whose outcomes are unknown.
+type doubt struct {
+	exists           bool
+	wrongIfCommitted error // nil if any of those tries had a right to commit
+}
+
 // noteDoubt hears the error of a statement that may commit.
-func (r *run) noteDoubt(inDoubt *bool, err error) {
+func (r *run) noteDoubt(inDoubt *doubt, err, wrongIfCommitted error) {
 	if mayHaveCommitted(err) {
-		*inDoubt = true
+		if !inDoubt.exists || inDoubt.wrongIfCommitted != nil {
+			*inDoubt = doubt{true, wrongIfCommitted}
+		}
 		r.tally.unknown.Add(1)
 	}
 }
 
 // resolveDoubt ends a try that has found its transaction's number taken.
-func resolveDoubt(c *conn, inDoubt bool, duplicate error) error {
-	if !inDoubt {
+func resolveDoubt(c *conn, inDoubt doubt, duplicate error) error {
+	if !inDoubt.exists {
 		return wrong("it is there, though every try was refused: %v", duplicate)
 	}
 	_, err := c.exec("ROLLBACK") // what a transaction saw is provisional until it has ended
-	return err
+	return cmp.Or(err, inDoubt.wrongIfCommitted)
 }
 
 // write runs the statements of a sale. The slow extras come just after the
@@ -142,12 +150,15 @@ func (r *run) readCounter(c *conn, t *tenant, query string, id int64) (p photo, 
 		return p, 0, err
 	}
 	err = t.counts[id].check("sales of photo", id, least, sold)
-	if err != nil && sold > least && query == lockPhoto && r.OtherWriters > 0 {
-		// A pipelining server may have predicted a sale by a transaction that has only locked the photo.
+	if err != nil && sold > least && query == lockPhoto && r.mayMispredict() {
 		c.wrongIfCommitted, err = err, nil
 	}
 	return p, sold, cmp.Or(err, r.checkPhoto(id, p))
 }
+
+// mayMispredict reports whether the server may predict a sale by a transaction that has only locked the photo.
+// A transaction may then be shown a count that is too high, and must not commit.
+func (r *run) mayMispredict() bool { return r.OtherWriters > 0 && r.HotRows == "pipelined" }
 
 func (r *run) checkPhoto(id int64, got photo) error {
 	if want := r.photo(id); got != want {

@@ -24,7 +24,7 @@ func (r *run) prepareStock(ctx context.Context) error {
 
 // sendBid tries to take a print, and records what it was told.
 func (d *driver) sendBid(ctx context.Context, due time.Time) error {
-	number, inDoubt := d.sales.Add(1), false
+	number, inDoubt := d.sales.Add(1), doubt{}
 	return d.sendSimple(ctx, due, func(c *conn) error {
 		return d.commitOnce(c, &inDoubt, func() error {
 			result, err := c.exec(takeFromStock, onlyPrint)

@@ -57,9 +57,9 @@ func (w *world) newVoucher(number int64) (id, code int64) {
 func (d *driver) sendVoucher(ctx context.Context, due time.Time) error {
 	number := d.sales.Add(1)
 	id, code := d.newVoucher(number)
-	inDoubt := false
+	var inDoubt doubt
 	return d.sendSimple(ctx, due, func(c *conn) error {
-		if number%takenEvery == 0 && d.GeneratedVouchers > 0 && !inDoubt {
+		if number%takenEvery == 0 && d.GeneratedVouchers > 0 && !inDoubt.exists {
 			if err := d.tryTakenCode(c, id); err != nil {
 				return err
 			}
