@@ -29,9 +29,7 @@ func (r *run) startApplication(ctx context.Context, main workload.Config) (stop 
 		machine.Kill()
 		os.RemoveAll(dir)
 	}
-	// The reference has no peer, so without --trust-clock each statement would wait for the store, and replays would fall behind.
-	// It has no successor either, so no freeze can make its replies stale.
-	reference, err := machine.StartNode(ctx, "reference", "--memory", "2GiB", "--cache-size", "256MiB", "--retention", "1m", "--trust-clock")
+	reference, err := machine.StartNode(ctx, "reference", "--memory", "2GiB", "--cache-size", "256MiB", "--retention", "1m")
 	if err != nil {
 		return stop, err
 	}

@@ -144,8 +144,8 @@ func (w *Workload) persist(ctx context.Context, try func() error) error {
 
 // Run drives load until finish is closed.
 func (w *Workload) Run(ctx context.Context, finish <-chan struct{}) {
-	b := &background{w: w, ctx: ctx, finish: finish}
-	defer b.clients.Wait()
+	b := w.newBackground(ctx, finish)
+	defer b.wait()
 	// In a stall every ordinary client ends up waiting for a commit. These stay with
 	// one node, and the slower readers are still free to ask when a stall is old.
 	for node := range w.Nodes {
@@ -163,8 +163,8 @@ func (w *Workload) Run(ctx context.Context, finish <-chan struct{}) {
 
 // RunQuietly is Run for a quiet tenant. A restless one keeps moving between its own log and a shared one.
 func (w *Workload) RunQuietly(ctx context.Context, finish <-chan struct{}, restless bool) {
-	b := &background{w: w, ctx: ctx, finish: finish}
-	defer b.clients.Wait()
+	b := w.newBackground(ctx, finish)
+	defer b.wait()
 	for node := range w.Nodes {
 		b.repeat(node, time.Second, (*client).appendAlone)
 		b.repeat(node, 200*time.Millisecond, (*client).readNewest)
@@ -184,6 +184,31 @@ type background struct {
 	finish  <-chan struct{}
 	clients sync.WaitGroup
 	started uint64
+	stopped chan time.Duration // tells when finish was closed
+}
+
+func (w *Workload) newBackground(ctx context.Context, finish <-chan struct{}) *background {
+	b := &background{w: w, ctx: ctx, finish: finish, stopped: make(chan time.Duration, 1)}
+	b.clients.Go(func() {
+		select {
+		case <-finish:
+			b.stopped <- w.Record.Now()
+		case <-ctx.Done():
+		}
+	})
+	return b
+}
+
+// wait lets the clients finish, which must take no longer than Patience once the load has ended, since no fault is then in force.
+func (b *background) wait() {
+	b.clients.Wait()
+	select {
+	case ended := <-b.stopped:
+		if late := b.w.Record.Now() - ended; late > b.w.Patience {
+			b.w.Record.Alarm("service returns", "the clients of %s were busy for %.1fs after the load had ended", b.w.Database, late.Seconds())
+		}
+	case <-b.ctx.Done():
+	}
 }
 
 // repeat starts a client that keeps to a node, unless that is negative.
