@@ -44,7 +44,7 @@ With a faked NTP sample every 16 s and S3's dates, the main job's p99 at 500 com
 ## What it costs
 
 - On S3, asking for the time is a listing, since a 404 has the coarse kind of date. That is 12 times the price of a GET, and at most about $2 a month for a node that only reads.
-- The store as a lease's witness is still asked by a 404, since a lone node may ask 20 times a second. On S3 and Azure its readings are therefore good to 2 s in place of 1 s, so a lone node's read waits for a renewal of its lease more often. We did not measure how much.
+- The store as a lease's witness is asked by a GET, since a lone node may ask 20 times a second. On S3 that reads a byte of the first manifest, so that it succeeds. On Azure its readings are good only to 2 s, so [half of a lone node's reads wait for a renewal](bugs/a-slow-reference-outlasted-retention.md).
 - On Azure, an idle node that has neither NTP nor a peer checks its clock by one stale date before it commits. A clock that has drifted can then be a round trip over 2 s out. That commit's own reply is exact, and raises a doubt.
 - On a store whose dates are all stale, and which is not Azure, only NTP or a peer shows a clock that is under a second ahead.
 

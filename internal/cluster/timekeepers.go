@@ -50,10 +50,10 @@ type timekeeper struct {
 	dismiss context.CancelFunc
 }
 
-func (k *timekeeper) read(context.Context) (_ clock.Instant, err error) {
+func (k *timekeeper) read(context.Context) (none clock.Told, err error) {
 	if k.conn == nil {
 		if k.conn, err = k.c.Peers.Dial(k.serving, k.id, clockService); err != nil {
-			return 0, err
+			return none, err
 		}
 		context.AfterFunc(k.serving, k.conn.Close)
 	}
@@ -65,17 +65,17 @@ func (k *timekeeper) read(context.Context) (_ clock.Instant, err error) {
 	if err != nil {
 		k.conn.Close()
 		k.conn = nil
-		return 0, err
+		return none, err
 	}
 	told, length := binary.Varint(frame)
 	if length <= 0 {
-		return 0, errors.New("the peer's reply holds no time")
+		return none, errors.New("the peer's reply holds no time")
 	}
 	// A cluster on loopback has no other machine.
 	if !k.machine.IsAnother(frame[length:], asked, clock.Instant(told), k.c.env.Clock.Now()) && !onLoopback(k.id) {
-		return 0, errSameMachine
+		return none, errSameMachine
 	}
-	return clock.Instant(told), nil
+	return clock.Told{At: clock.Instant(told)}, nil
 }
 
 func onLoopback(id rpc.ID) bool {

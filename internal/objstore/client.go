@@ -39,6 +39,8 @@ type Config struct {
 	RejectionPatience time.Duration
 	// Logger hears of those rejections. The default discards them.
 	Logger *slog.Logger
+	// LastingName is that of an object which is never deleted. Reading it is the cheapest way to get an exact date from S3.
+	LastingName string
 }
 
 // Client turns a Bucket's single, unreliable requests into calls that end with
@@ -60,6 +62,7 @@ type Client struct {
 	atomicity    *atomicity
 	clock        *clock.Checked
 	witness      *clock.Witness
+	lastingName  string
 	syncTurn     chan struct{} // held while asking the store for the time
 	tenant, root *tenant
 	fallback     Fallback // of this view; mostly nil
@@ -77,9 +80,9 @@ func NewClient(b Bucket, cfg Config) *Client {
 		readStall: &silence{start: time.Now()}, badReads: &silence{start: time.Now()}, throttledAt: new(atomic.Pointer[time.Time]),
 		rejections: &rejections{patience: cfg.RejectionPatience, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))},
 		clock:      clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
-		atomicity: &atomicity{created: make(chan struct{}, 1)},
+		atomicity: &atomicity{created: make(chan struct{}, 1)}, lastingName: cfg.LastingName,
 	}
-	c.witness = c.newWitness()
+	c.witness = &clock.Witness{Read: c.readStoresClock}
 	return c
 }
 

@@ -119,15 +119,15 @@ func (c *Client) askTimeWhile(ctx context.Context, wanted func() bool) error {
 // askTime sends the cheapest read whose reply has the store's most exact kind of date.
 func (c *Client) askTime(ctx context.Context) error {
 	if c.clock.BestDated() != clock.SuccessfulRead {
-		return c.askRoughTime(ctx)
+		return c.askTimeByReading(ctx, clockName, Range{})
 	}
 	_, err := c.List(AsHint(WithPriority(ctx, PriorityLog)), clockName, "", 1)
 	return unlessAnswered(err)
 }
 
-// askRoughTime sends the cheapest request of all.
-func (c *Client) askRoughTime(ctx context.Context) error {
-	_, err := c.Peek(AsHint(WithPriority(ctx, PriorityLog)), clockName, Range{}, nil)
+// askTimeByReading sends the cheapest kind of request.
+func (c *Client) askTimeByReading(ctx context.Context, name string, part Range) error {
+	_, err := c.Peek(AsHint(WithPriority(ctx, PriorityLog)), name, part, nil)
 	return unlessAnswered(err)
 }
 

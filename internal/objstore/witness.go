@@ -3,7 +3,6 @@ package objstore
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
 )
@@ -13,20 +12,23 @@ func (c *Client) Witness() *clock.Witness { return c.witness }
 
 type dateWantedKey struct{}
 
-func (c *Client) newWitness() *clock.Witness {
-	return &clock.Witness{Resolution: time.Second, Read: func(ctx context.Context) (clock.Instant, error) {
-		told := new(atomic.Int64)
-		err := c.askRoughTime(context.WithValue(ctx, dateWantedKey{}, told))
-		return clock.Instant(told.Load()), err
-	}}
+func (c *Client) readStoresClock(ctx context.Context) (clock.Told, error) {
+	told := new(atomic.Pointer[clock.Told])
+	told.Store(new(clock.Told))
+	// S3 dates an error only to two seconds, which is a whole lease. So there the question is a read that succeeds.
+	name, part := clockName, Range{}
+	if c.lastingName != "" && c.clock.BestDated() == clock.SuccessfulRead {
+		name, part = c.lastingName, Range{Length: 1}
+	}
+	err := c.askTimeByReading(context.WithValue(ctx, dateWantedKey{}, told), name, part)
+	return *told.Load(), err
 }
 
 // overhearDate lets every reply, and not only those to the witness's questions, begin the timing of a lease.
 func (c *Client) overhearDate(ctx context.Context, span clock.Span, sent clock.Instant) {
-	date := span.Earliest
-	c.witness.Coarsen(span.Length)
-	c.witness.Overhear(sent, clock.Instant(date.UnixNano()), c.clock.Now())
-	if told, ok := ctx.Value(dateWantedKey{}).(*atomic.Int64); ok {
-		told.Store(date.UnixNano())
+	told := clock.Told{At: clock.Instant(span.Earliest.UnixNano()), Resolution: span.Length}
+	c.witness.Overhear(sent, told, c.clock.Now())
+	if wanted, ok := ctx.Value(dateWantedKey{}).(*atomic.Pointer[clock.Told]); ok {
+		wanted.Store(new(told))
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/engine/wal"
@@ -170,6 +171,7 @@ func Start(ctx context.Context, cfg Config) (*Process, error) {
 	p := &Process{cfg: cfg, clockWanted: make(chan struct{}, 1)}
 	p.store = objstore.NewClient(cfg.Bucket, objstore.Config{
 		Clock: cfg.Clock, RacedReads: float64(cfg.RacedReads), RejectionPatience: rejectionPatience, Logger: cfg.Logger,
+		LastingName: layout.Manifest(base.SystemDatabase, 1),
 	})
 	p.onClose(p.store.Close)
 	if !cfg.TrustClock {

@@ -184,10 +184,3 @@ func (c *Checked) BestDated() Request {
 	}
 	return FailingRead
 }
-
-// Coarsen lowers the precision of a witness's readings, from now on.
-func (w *Witness) Coarsen(resolution time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.Resolution = max(w.Resolution, resolution)
-}

@@ -55,7 +55,7 @@ func (f *finding) horizon(age time.Duration) Instant {
 	return max(f.account.horizon(age-courierGrace), min(f.disproved, f.last.asked)+1)
 }
 
-func (f *finding) isOfPeer() bool { return f.resolution == 0 && f.last.told != 0 }
+func (f *finding) isOfPeer() bool { return f.last.resolution == 0 && f.last.told != 0 }
 
 func newQuestion(number uint64) *Question {
 	return &Question{number: number, answered: make(chan struct{})}
@@ -287,7 +287,7 @@ func (s *sitting) put(ctx context.Context, q *Question, w *Witness) {
 		told, err := w.Read(ctx)
 		a := answer{to: q, from: w, err: err}
 		if err == nil {
-			a.account = w.hear(testimony{asked, told, s.own.Now()})
+			a.account = w.hear(testimony{asked, told.At, s.own.Now(), told.Resolution})
 			s.own.heedWitness(a.account)
 		}
 		select {

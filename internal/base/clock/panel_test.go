@@ -46,18 +46,18 @@ func inCourt(t *testing.T, test func(*court)) {
 func (c *court) newRemote(trip, resolution time.Duration) *remote {
 	r := new(remote)
 	r.trip.Store(int64(trip))
-	r.Resolution, r.Read = resolution, func(ctx context.Context) (clock.Instant, error) {
+	r.Read = func(ctx context.Context) (clock.Told, error) {
 		r.questions.Add(1)
 		half := time.Duration(r.trip.Load() / 2)
 		for clock.Sleep(ctx, half) == nil && r.silent.Load() {
 		}
 		told := (c.trueTime() + time.Duration(r.offset.Load())).Truncate(resolution)
 		if r.broken.Load() {
-			return 0, errors.New("connection refused")
+			return clock.Told{}, errors.New("connection refused")
 		} else if r.dateless.Load() {
 			told = 0
 		}
-		return clock.Instant(told), clock.Sleep(ctx, half)
+		return clock.Told{At: clock.Instant(told), Resolution: resolution}, clock.Sleep(ctx, half)
 	}
 	return r
 }
@@ -93,7 +93,7 @@ func TestAFreezeEndsALeaseAndAFailedWitnessDoesNot(t *testing.T) {
 		for _, frozen := range []time.Duration{0, lease, time.Hour} {
 			inCourt(t, func(c *court) {
 				began := c.beginLease()
-				c.store.Overhear(began-2, clock.Instant(c.trueTime().Truncate(time.Second)), began-1)
+				c.store.Overhear(began-2, clock.Told{At: clock.Instant(c.trueTime().Truncate(time.Second)), Resolution: time.Second}, began-1)
 				fault(c)
 				c.freeze(frozen)
 				if got := c.holds(began); got != (frozen == 0) {

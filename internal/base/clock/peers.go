@@ -80,7 +80,7 @@ func (c *Checked) DiffersFrom(p PeerTime) {
 // heedWitness takes in a witness's last two readings, which may show that this machine was frozen in between.
 func (c *Checked) heedWitness(w account) {
 	n := len(w.kept)
-	if w.resolution != 0 || n < 2 || w.kept[n-1].told != w.last.told {
+	if w.last.resolution != 0 || n < 2 || w.kept[n-1].told != w.last.told {
 		return
 	}
 	before := w.kept[n-2]

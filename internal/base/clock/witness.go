@@ -21,11 +21,17 @@ const (
 	plainFreeze = 2 * time.Second
 )
 
+// Told is a reading of another machine's clock. The clock stood at At, or at most Resolution later.
+// A peer's readings are exact. The precision of the store's depends on the kind of reply.
+type Told struct {
+	At         Instant
+	Resolution time.Duration
+}
+
 // Witness is another machine's clock.
 type Witness struct {
-	// Read returns one of the clock's readings during the call, rounded down to Resolution, or 0 if the machine answers without one.
-	Read       func(context.Context) (Instant, error)
-	Resolution time.Duration
+	// Read returns one of the clock's readings during the call, or the zero value if the machine answers without one.
+	Read func(context.Context) (Told, error)
 
 	mu     sync.Mutex
 	kept   []testimony // in order by both clocks
@@ -46,18 +52,22 @@ func (w *Witness) isFarSlowerThan(other *Witness) bool {
 }
 
 // testimony says that a witness's clock read told, at some moment between two readings of this machine's.
-type testimony struct{ asked, told, heard Instant }
+type testimony struct {
+	asked, told, heard Instant
+	resolution         time.Duration
+}
 
 // account is all that one witness had told by some answer. It is immutable.
 type account struct {
-	kept       []testimony
-	last       testimony
-	resolution time.Duration
-	thawed     Instant // when it last showed a plainFreeze
+	kept   []testimony
+	last   testimony
+	thawed Instant // when it last showed a plainFreeze
 }
 
 // Overhear takes in a reading that came with the reply to some other request.
-func (w *Witness) Overhear(asked, told, heard Instant) { w.hear(testimony{asked, told, heard}) }
+func (w *Witness) Overhear(asked Instant, told Told, heard Instant) {
+	w.hear(testimony{asked, told.At, heard, told.Resolution})
+}
 
 func (w *Witness) hear(t testimony) account {
 	w.mu.Lock()
@@ -69,18 +79,18 @@ func (w *Witness) hear(t testimony) account {
 	}
 	last := w.kept[len(w.kept)-1]
 	passed := t.told.Sub(last.told)
-	if between := t.asked.Sub(last.heard); between > 0 && passed+w.Resolution < between*8/10 {
+	if between := t.asked.Sub(last.heard); between > 0 && passed+t.resolution < between*8/10 {
 		w.kept = []testimony{t} // it has been frozen or set back, so it can time nothing that began before
 	} else if passed >= testimonyGap {
-		if passed-w.Resolution > t.heard.Sub(last.asked)*12/10+plainFreeze {
+		if passed-last.resolution > t.heard.Sub(last.asked)*12/10+plainFreeze {
 			w.thawed = t.heard
 		}
 		if len(w.kept) == cap(w.kept) {
 			w.kept = thinned(w.kept, t.told)
 		}
-		w.kept = append(w.kept, testimony{t.asked, t.told, max(t.heard, last.heard)})
+		w.kept = append(w.kept, testimony{t.asked, t.told, max(t.heard, last.heard), t.resolution})
 	}
-	return account{w.kept, t, w.Resolution, w.thawed}
+	return account{w.kept, t, w.thawed}
 }
 
 // thinned returns a copy of the readings that are still needed, with room for more.
@@ -97,7 +107,7 @@ func thinned(all []testimony, now Instant) (kept []testimony) {
 // horizon returns the earliest instant of this machine that is known to have come less than age before the last answer.
 // The machine may have been frozen between two equal instants, so neither a question nor a reading vouches for its own.
 func (a *account) horizon(age time.Duration) Instant {
-	from := a.last.told.Add(a.resolution - age)
+	from := a.last.told.Add(a.last.resolution - age)
 	if i := sort.Search(len(a.kept), func(i int) bool { return a.kept[i].told >= from }); i < len(a.kept) {
 		return min(a.kept[i].heard, a.last.asked) + 1
 	}

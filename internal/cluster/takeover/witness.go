@@ -63,17 +63,17 @@ func (ws *Witnesses) hear(ctx context.Context, conn net.Conn, bootID []byte) {
 	ctx, fail := context.WithCancel(ctx)
 	defer fail()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	witness := &clock.Witness{Read: func(context.Context) (clock.Instant, error) {
+	witness := &clock.Witness{Read: func(context.Context) (clock.Told, error) {
 		told, err := readClock(conn)
 		if err != nil {
 			fail()
 		}
-		return told, err
+		return clock.Told{At: told}, err
 	}}
 	for machine := new(clock.Machine); !ws.OnLoopback; {
 		asked := ws.Clock.Now()
 		told, err := witness.Read(ctx)
-		if err == nil && machine.IsAnother(bootID, asked, told, ws.Clock.Now()) {
+		if err == nil && machine.IsAnother(bootID, asked, told.At, ws.Clock.Now()) {
 			break
 		} else if clock.Sleep(ctx, witnessEvery) != nil {
 			return

@@ -33,9 +33,9 @@ type servingNode struct {
 
 func newServingNode(t *testing.T, onLoopback bool) servingNode {
 	own, mux := clock.NewChecked(clock.System{}), http.NewServeMux()
-	t.Cleanup(own.Convene(&clock.Witness{Read: func(ctx context.Context) (clock.Instant, error) {
+	t.Cleanup(own.Convene(&clock.Witness{Read: func(ctx context.Context) (clock.Told, error) {
 		<-ctx.Done()
-		return 0, ctx.Err()
+		return clock.Told{}, ctx.Err()
 	}}))
 	(&Witnesses{Clock: own, StoreID: "ID", OnLoopback: onLoopback}).Serve(t.Context(), mux)
 	web := httptest.NewServer(mux)

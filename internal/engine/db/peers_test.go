@@ -13,8 +13,8 @@ import (
 // givePeers gives the node two witnesses whose clocks run on through s.freeze.
 func (s timed) givePeers() (dismiss func()) {
 	checked, began := s.env.Store.Clock(), s.store.Wall()
-	read := func(ctx context.Context) (clock.Instant, error) {
-		return clock.Instant(time.Hour + s.store.Wall().Sub(began)), clock.Sleep(ctx, time.Millisecond)
+	read := func(ctx context.Context) (clock.Told, error) {
+		return clock.Told{At: clock.Instant(time.Hour + s.store.Wall().Sub(began))}, clock.Sleep(ctx, time.Millisecond)
 	}
 	dismiss = checked.Convene(s.env.Store.Witness())
 	clock.PanelOf(checked).SetPeers([]*clock.Witness{{Read: read}, {Read: read}})

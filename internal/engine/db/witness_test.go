@@ -39,8 +39,8 @@ func TestAReplicaThatWasFrozenAsksForTheLeaseAgain(t *testing.T) {
 		cfg.Clock = cfg.Store.Clock()
 		env := db.NewEnv(cfg)
 		var missed time.Duration
-		defer env.Store.Clock().Convene(&clock.Witness{Read: func(ctx context.Context) (clock.Instant, error) {
-			return env.Clock.Now().Add(missed), clock.Sleep(ctx, time.Millisecond)
+		defer env.Store.Clock().Convene(&clock.Witness{Read: func(ctx context.Context) (clock.Told, error) {
+			return clock.Told{At: env.Clock.Now().Add(missed)}, clock.Sleep(ctx, time.Millisecond)
 		}})()
 		d, s := w.open("a", db.Options{}), w.follow(env, db.Options{})
 		w.connect(d, s, nil)

@@ -26,12 +26,12 @@ func lapsed() (bool, error) {
 // newWitnessedWriter returns a writer whose witness answers one question for each value that is sent to answer, oldest first.
 func (w *world) newWitnessedWriter(id byte) (_ *writer, _ *clock.Panel, answer chan<- bool) {
 	checked, answers := clock.NewChecked(clock.Runtime()), make(chan bool)
-	w.Cleanup(checked.Convene(&clock.Witness{Read: func(ctx context.Context) (clock.Instant, error) {
+	w.Cleanup(checked.Convene(&clock.Witness{Read: func(ctx context.Context) (clock.Told, error) {
 		select {
 		case <-answers:
 		case <-ctx.Done():
 		}
-		return checked.Now(), ctx.Err()
+		return clock.Told{At: checked.Now()}, ctx.Err()
 	}}))
 	cfg := wal.WriterConfig{Epoch: firstEpoch, Pace: wal.DefaultPace, Clock: checked, NewID: w.newID, Logger: discard}
 	created := &writer{Writer: w.log("writer", id).NewWriter(cfg), world: w}

@@ -47,9 +47,9 @@ func TestOneNameLeavesABoundedNumberOfTombstones(t *testing.T) {
 func TestALoneNodesStreamsAskTheStoreOnlyForRelayedPieces(t *testing.T) {
 	checked := clock.NewChecked(clock.Runtime())
 	var questions atomic.Int64
-	defer checked.Convene(&clock.Witness{Read: func(context.Context) (clock.Instant, error) {
+	defer checked.Convene(&clock.Witness{Read: func(context.Context) (clock.Told, error) {
 		questions.Add(1)
-		return checked.Now(), nil
+		return clock.Told{At: checked.Now()}, nil
 	}})()
 	host := systemHost{txn.NewManager(dbtest.Open(t))}
 	cache := system.NewCache(system.Local{Opener: host}, checked)

@@ -35,8 +35,8 @@ func TestAWarrantHoldsUnlessItsCopyHadLapsedAndChanged(t *testing.T) {
 				}
 			}
 			checked, missed := clock.NewChecked(clock.Runtime()), new(atomic.Int64)
-			defer checked.Convene(&clock.Witness{Resolution: c.witness, Read: func(context.Context) (clock.Instant, error) {
-				return checked.Now().Add(time.Duration(missed.Load())), nil
+			defer checked.Convene(&clock.Witness{Read: func(context.Context) (clock.Told, error) {
+				return clock.Told{At: checked.Now().Add(time.Duration(missed.Load())), Resolution: c.witness}, nil
 			}})()
 			local := system.Local{Opener: systemHost{txn.NewManager(dbtest.Open(t))}}
 			cache, other := system.NewCache(local, checked), system.NewCache(local, clock.Runtime())

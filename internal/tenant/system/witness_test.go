@@ -15,7 +15,7 @@ func TestAMachineThatWasFrozenUsesNoOutdatedName(t *testing.T) {
 		right := clock.Runtime()
 		machine := clock.NewFaulty(right)
 		checked := clock.NewChecked(machine)
-		defer checked.Convene(&clock.Witness{Read: func(context.Context) (clock.Instant, error) { return right.Now(), nil }})()
+		defer checked.Convene(&clock.Witness{Read: func(context.Context) (clock.Told, error) { return clock.Told{At: right.Now()}, nil }})()
 		cache := system.NewCache(store, checked)
 		defer cache.Close()
 		hasName := func() bool {

@@ -14,7 +14,7 @@ func TestKnownBugAnOwnerThatWasFrozenWithItsWitnessConfirmsNoStaleRead(t *testin
 	// Shows as: a read that lacks the successor's commit was confirmed
 	withClocks(t, func(s timed) {
 		own := s.env.Store.Clock()
-		defer own.Convene(&clock.Witness{Read: func(context.Context) (clock.Instant, error) { return own.Now().Add(time.Hour), nil }})()
+		defer own.Convene(&clock.Witness{Read: func(context.Context) (clock.Told, error) { return clock.Told{At: own.Now().Add(time.Hour)}, nil }})()
 		s.ok(s.Confirm(s.t.Context(), 0))
 		time.Sleep(time.Minute)
 		s.ok(clock.PanelOf(own).Check(s.t.Context()))
