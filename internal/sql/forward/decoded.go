@@ -10,8 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 )
 
-// Every request repeats its statement, and every reply its columns, so that no link has state which its ends could
-// disagree about. Each end remembers what those bytes decoded to, for all its sessions together. That spares
+// Each end remembers what statements and columns decoded to, for all its sessions together. That spares
 // the allocations, and the few shared results stay in the processor's cache.
 
 const decodedBytes = 4 << 20

@@ -13,7 +13,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -56,6 +55,7 @@ type Inbound struct {
 	requests    atomic.Uint64
 	interrupted atomic.Uint64 // the last request that was interrupted, which may not have arrived
 	file        *file         // the last that the running statement asked for
+	asked, told *repeats
 
 	// These are here so that they are not allocated for each statement.
 	request Request
@@ -71,8 +71,8 @@ func (in *Inbound) Peer() rpc.ID { return in.conn.Peer }
 // refuse answers the first request, and leaves the session as that found it.
 func (in *Inbound) refuse(why error) {
 	if data, err := in.conn.Receive(); err == nil {
-		if request, _ := (reader{codec.NewReader(data)}).request(); request.State != nil {
-			in.conn.Send(frame(in.conn.Frame()).reply(&Reply{State: *request.State, Err: sqlerr.Translate(why)}))
+		if request, _ := newReader(data, in.asked).request(); request.State != nil {
+			in.conn.Send(frame(in.conn.Frame()).reply(&Reply{State: *request.State, Err: sqlerr.Translate(why)}, in.told))
 		}
 	} else {
 		in.sayGoodbye()
@@ -124,7 +124,7 @@ func (in *Inbound) serveOne(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r := reader{codec.NewReader(data)}
+	r := newReader(data, in.asked)
 	var encoded []byte
 	request := &in.request
 	*request, encoded = r.request()
@@ -161,7 +161,7 @@ func (in *Inbound) answer(request *Request) error {
 		io.Copy(io.Discard, in.file)
 		in.file = nil
 	}
-	return in.conn.Send(frame(in.conn.Frame()).reply(&reply))
+	return in.conn.Send(frame(in.conn.Frame()).reply(&reply, in.told))
 }
 
 func (o *Request) kills() (kills bool) {
@@ -187,7 +187,7 @@ func (in *Inbound) interrupt(request uint64) {
 func (in *Inbound) Overtaken() bool { return in.interrupted.Load() == in.requests.Load() }
 
 func (in *Inbound) sendRows(rows *sqltypes.Result) error {
-	return in.conn.Send(append(frame(in.conn.Frame()), rowsTag).result(rows))
+	return in.conn.Send(append(frame(in.conn.Frame()), rowsTag).result(rows, in.told))
 }
 
 // ReadFile asks the client for a file.

@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
 )
@@ -52,6 +51,8 @@ type Link struct {
 	connection uint32
 	requests   uint64
 	watch      *watch // of the last request
+
+	asked, told *repeats
 }
 
 // Dial starts a session on another node.
@@ -62,7 +63,9 @@ func Dial(ctx context.Context, peers *rpc.Network, to rpc.ID, identity Identity)
 	}
 	identity.Link = linkID(rand.Text())
 	conn.SendJSON(identity) // if that fails, so will the first request
-	return &Link{peers: peers, conn: conn, id: identity.Link, connection: identity.Connection}, nil
+	l := &Link{peers: peers, conn: conn, id: identity.Link, connection: identity.Connection}
+	l.asked, l.told = repeatsWith(to)
+	return l, nil
 }
 
 // Peer returns the other node.
@@ -104,7 +107,7 @@ func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply,
 	if l.conn.Relayed() {
 		defer l.peers.Awaiting(l.conn, func() { watch.interrupt(number) })()
 	}
-	if err := l.conn.Send(frame(l.conn.Frame()).request(request)); err != nil {
+	if err := l.conn.Send(frame(l.conn.Frame()).request(request, l.asked)); err != nil {
 		return Reply{}, fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
 	}
 	for {
@@ -112,7 +115,7 @@ func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply,
 		if err != nil {
 			return Reply{}, err
 		}
-		r := reader{codec.NewReader(data)}
+		r := newReader(data, l.told)
 		switch tag := r.Byte(); tag {
 		case rowsTag:
 			rows := r.result()
@@ -122,6 +125,7 @@ func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply,
 		case goodbyeTag:
 			err = rpc.ErrStopping
 		case refusedTag:
+			l.asked.forget() // the request may not have been read
 			err = &Refusal{r.sqlError()}
 		case wantFileTag:
 			l.sendFile(r.text(), client)

@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/txn"
@@ -49,7 +48,7 @@ func (w *announcedWait) StallBegan() {
 	go func() {
 		defer close(w.answered)
 		data, _ := conn.Receive()
-		if r := (reader{codec.NewReader(data)}); r.Byte() != waitEndedTag {
+		if r := newReader(data, nil); r.Byte() != waitEndedTag {
 			conn.Close()
 		} else if r.flag() {
 			w.cancel(txn.ErrHoldingUp)

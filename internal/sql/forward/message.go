@@ -212,7 +212,12 @@ func (f frame) text(s string) frame   { return append(f.length(len(s)), s...) }
 func (f frame) flag(set bool) frame   { return f.number(uint64(Flags(0).With(1, set))) }
 
 // reader reads them.
-type reader struct{ *codec.Reader }
+type reader struct {
+	*codec.Reader
+	known *repeats
+}
+
+func newReader(data []byte, known *repeats) reader { return reader{codec.NewReader(data), known} }
 
 func (r reader) text() string { return string(r.Bytes()) }
 func (r reader) flag() bool   { return r.Uvarint() != 0 }
@@ -227,8 +232,9 @@ func readList[T any](r reader, read func() T) (list []T) {
 	return list
 }
 
-func (f frame) state(s *State) frame {
-	f = f.number(uint64(s.Flags.With(hasSchemas, len(s.Schemas) > 0).With(hasMoment, s.Moment != 0))).text(s.Database)
+func (f frame) state(s *State, known *repeats) frame {
+	f = f.number(uint64(s.Flags.With(hasSchemas, len(s.Schemas) > 0).With(hasMoment, s.Moment != 0)))
+	f = f.repeatable(known, func(f frame) frame { return f.text(s.Database) })
 	f = f.number(uint64(s.RowCount)).number(uint64(s.FoundRows)).number(uint64(s.InsertID))
 	f = f.number(uint64(s.LastCommit.Seq)).number(uint64(s.LastCommit.Time)).length(len(s.Savepoints))
 	for _, name := range s.Savepoints {
@@ -254,12 +260,11 @@ func (f frame) state(s *State) frame {
 }
 
 func (r reader) state() State {
-	s := State{
-		Flags: Flags(r.Uvarint()), Database: r.text(),
-		RowCount: int64(r.Uvarint()), FoundRows: int64(r.Uvarint()), InsertID: int64(r.Uvarint()),
-		LastCommit: base.Commit{Seq: base.Seq(r.Uvarint()), Time: base.Timestamp(r.Uvarint())},
-		Savepoints: readList(r, r.text), Variables: r.Bytes(),
-	}
+	s := State{Flags: Flags(r.Uvarint())}
+	r.repeatable(func() { s.Database = r.text() })
+	s.RowCount, s.FoundRows, s.InsertID = int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+	s.LastCommit = base.Commit{Seq: base.Seq(r.Uvarint()), Time: base.Timestamp(r.Uvarint())}
+	s.Savepoints, s.Variables = readList(r, r.text), r.Bytes()
 	if s.Flags.Has(listsGlobalLocks) {
 		s.GlobalLocks = readList(r, r.text)
 	}
@@ -276,11 +281,15 @@ func (r reader) state() State {
 	return s
 }
 
-func (f frame) progress(p Progress) frame { return append(f.flag(p.Created), p.Follows[:]...) }
+func (f frame) progress(p Progress, known *repeats) frame {
+	return f.repeatable(known, func(f frame) frame { return append(f.flag(p.Created), p.Follows[:]...) })
+}
 
-func (r reader) progress() Progress {
-	p := Progress{Created: r.flag()}
-	copy(p.Follows[:], r.Take(len(p.Follows)))
+func (r reader) progress() (p Progress) {
+	r.repeatable(func() {
+		p.Created = r.flag()
+		copy(p.Follows[:], r.Take(len(p.Follows)))
+	})
 	return p
 }
 
@@ -296,12 +305,9 @@ func (r reader) values() []sqltypes.Value {
 	return readList(r, func() sqltypes.Value { return sqltypes.MakeTrusted(querypb.Type(r.Uvarint()), r.Bytes()) })
 }
 
-func (f frame) result(result *sqltypes.Result) frame {
-	f = f.number(result.RowsAffected).number(result.InsertID).text(result.Info).length(len(result.Fields))
-	for _, c := range result.Fields {
-		f = f.text(c.Name).text(c.OrgName).text(c.Table).text(c.OrgTable).text(c.Database).number(uint64(c.Type))
-		f = f.number(uint64(c.ColumnLength)).number(uint64(c.Charset)).number(uint64(c.Decimals)).number(uint64(c.Flags))
-	}
+func (f frame) result(result *sqltypes.Result, known *repeats) frame {
+	f = f.number(result.RowsAffected).number(result.InsertID)
+	f = f.repeatable(known, func(f frame) frame { return f.text(result.Info).columns(result.Fields) })
 	f = f.length(len(result.Rows))
 	for _, row := range result.Rows {
 		f = f.values(row)
@@ -310,10 +316,19 @@ func (f frame) result(result *sqltypes.Result) frame {
 }
 
 func (r reader) result() sqltypes.Result {
-	return sqltypes.Result{
-		RowsAffected: r.Uvarint(), InsertID: r.Uvarint(), Info: r.text(),
-		Fields: r.columns(), Rows: readList(r, r.values),
+	result := sqltypes.Result{RowsAffected: r.Uvarint(), InsertID: r.Uvarint()}
+	r.repeatable(func() { result.Info, result.Fields = r.text(), r.columns() })
+	result.Rows = readList(r, r.values)
+	return result
+}
+
+func (f frame) columns(columns []*querypb.Field) frame {
+	f = f.length(len(columns))
+	for _, c := range columns {
+		f = f.text(c.Name).text(c.OrgName).text(c.Table).text(c.OrgTable).text(c.Database).number(uint64(c.Type))
+		f = f.number(uint64(c.ColumnLength)).number(uint64(c.Charset)).number(uint64(c.Decimals)).number(uint64(c.Flags))
 	}
+	return f
 }
 
 func (r reader) column() *querypb.Field {
@@ -343,17 +358,17 @@ func (r reader) columns() []*querypb.Field {
 	encoded := r.Take(r.Len() - ahead.Len())
 	columns, ok := knownColumns.get(encoded)
 	if !ok {
-		again := reader{codec.NewReader(encoded)}
+		again := newReader(encoded, nil)
 		columns = readList(again, again.column)
 		knownColumns.put(encoded, columns, int64(len(encoded)+count*fieldBytes))
 	}
 	return columns
 }
 
-func (f frame) request(o *Request) frame {
+func (f frame) request(o *Request, known *repeats) frame {
 	f = append(f, requestTag).flag(o.State != nil)
 	if o.State != nil {
-		f = f.state(o.State)
+		f = f.state(o.State, known)
 	}
 	counted := o.Counts != Counts{}
 	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(held, o.Held).With(suspect, o.Suspect).With(onReplica, o.OnReplica).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run).With(hasSent, o.Sent != 0)))
@@ -369,8 +384,8 @@ func (f frame) request(o *Request) frame {
 	if o.Op != Run {
 		return append(f, byte(o.Op))
 	}
-	f = f.progress(o.Progress).values(o.Args)
-	return o.Statement.Append(f.length(o.Statement.EncodedBytes()))
+	f = f.progress(o.Progress, known).values(o.Args)
+	return f.repeatable(known, func(f frame) frame { return o.Statement.Append(f.length(o.Statement.EncodedBytes())) })
 }
 
 // request leaves the statement encoded.
@@ -402,7 +417,8 @@ func (r reader) request() (o Request, statement []byte) {
 	for i, arg := range o.Args { // a session may keep one, in a variable, and must not keep the whole frame with it
 		o.Args[i] = sqltypes.MakeTrusted(arg.Type(), bytes.Clone(arg.Raw()))
 	}
-	return o, r.Bytes()
+	r.repeatable(func() { statement = r.Bytes() })
+	return o, statement
 }
 
 func (f frame) sqlError(e *mysql.SQLError) frame {
@@ -413,7 +429,7 @@ func (r reader) sqlError() *mysql.SQLError {
 	return &mysql.SQLError{Num: int(r.Uvarint()), State: r.text(), Message: r.text()}
 }
 
-func (f frame) reply(reply *Reply) frame {
+func (f frame) reply(reply *Reply, known *repeats) frame {
 	switch {
 	case reply.Elsewhere != nil:
 		f = append(append(f, elsewhereTag), reply.Elsewhere.DB[:]...).text(reply.Elsewhere.Node)
@@ -422,13 +438,13 @@ func (f frame) reply(reply *Reply) frame {
 	case len(reply.Earlier) > 0:
 		f = append(f, resultsTag).length(len(reply.Earlier))
 		for i := range reply.Earlier {
-			f = f.result(&reply.Earlier[i])
+			f = f.result(&reply.Earlier[i], known)
 		}
-		f = f.result(&reply.Result)
+		f = f.result(&reply.Result, known)
 	default:
-		f = append(f, resultTag).result(&reply.Result)
+		f = append(f, resultTag).result(&reply.Result, known)
 	}
-	f = f.state(&reply.State).progress(reply.Progress).length(len(reply.Warnings))
+	f = f.state(&reply.State, known).progress(reply.Progress, known).length(len(reply.Warnings))
 	for _, w := range reply.Warnings {
 		f = f.text(w.Level).length(w.Code).text(w.Message)
 	}

@@ -11,7 +11,6 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/codec"
 )
 
 var replies = []Reply{
@@ -31,14 +30,14 @@ var replies = []Reply{
 }
 
 func decodeReply(data []byte) (Reply, error) {
-	r := reader{codec.NewReader(data)}
+	r := newReader(data, new(repeats))
 	reply := r.reply(r.Byte())
 	return reply, r.Finish()
 }
 
 func TestRepliesSurviveTheTripButNotTruncation(t *testing.T) {
 	for _, want := range replies {
-		data := frame(nil).reply(&want)
+		data := frame(nil).reply(&want, new(repeats))
 		if got, err := decodeReply(data); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 		}
@@ -52,13 +51,13 @@ func TestRepliesSurviveTheTripButNotTruncation(t *testing.T) {
 
 func FuzzFrames(f *testing.F) {
 	for _, reply := range replies {
-		f.Add([]byte(frame(nil).reply(&reply)))
+		f.Add([]byte(frame(nil).reply(&reply, new(repeats))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		reader{codec.NewReader(data)}.request()
+		newReader(data, new(repeats)).request()
 		if reply, err := decodeReply(data); err == nil {
-			once := frame(nil).reply(&reply)
-			if again, err := decodeReply(once); err != nil || !bytes.Equal(frame(nil).reply(&again), once) {
+			once := frame(nil).reply(&reply, new(repeats))
+			if again, err := decodeReply(once); err != nil || !bytes.Equal(frame(nil).reply(&again, new(repeats)), once) {
 				t.Errorf("%+v became %+v, %v", reply, again, err)
 			}
 		}

@@ -111,6 +111,7 @@ func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
 
 func (s *Server) serveLink(ctx context.Context, in *Inbound) {
 	in.stream = in.sendRows
+	in.asked, in.told = repeatsWith(in.Peer())
 	if in.conn.ReceiveJSON(&in.Identity) != nil {
 		in.sayGoodbye()
 		return
