@@ -72,7 +72,7 @@ func dropColumnWithoutStripping(t *testing.T, bucket objstore.Bucket) {
 		}
 	}
 	run("create database d", "use d", "create table t (id int primary key, s text)", "insert into t values (1, 'x')")
-	d, err := engine.Open(sql.NewContext(t.Context(), sql.WithSession(s)), "d")
+	d, err := engine.Open(sql.NewContext(t.Context(), sql.WithSession(s.Library())), "d")
 	must(t, err)
 	d.Close()
 	run("alter table t drop s")

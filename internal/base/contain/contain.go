@@ -19,11 +19,12 @@ var ErrPanicked = errors.New("a bug in Varve")
 
 // Run calls work, and returns its panic as an ErrPanicked.
 func Run(work func() error) (err error) {
-	defer catch(&err)
+	defer Catch(&err)
 	return work()
 }
 
-func catch(err *error) {
+// Catch, when deferred, does for the rest of a function what Run does for its work.
+func Catch(err *error) {
 	bug := recover()
 	if bug == nil {
 		return

@@ -27,37 +27,55 @@ func (n *Network) BeginRefusing() { n.refusing.Store(true) }
 // each *base.Elsewhere, and after ErrNotSent comes back to ask this node again.
 // Nodes disagree for a moment when a database moves, so it keeps trying for up to ChaseLimit.
 // That begins again when a node says that it was serving the request until the database left.
-func (n *Network) Chase(ctx context.Context, first ID, try func(at ID) error) error {
+func (n *Network) Chase(ctx context.Context, first ID, try func(at ID) error) (err error) {
+	for pursuit, again := n.Pursue(first), true; again; {
+		again, err = pursuit.Next(ctx, try(pursuit.At))
+	}
+	return err
+}
+
+// Pursuit is the state of a Chase, for a caller that has its own loop.
+type Pursuit struct {
+	At ID // the node to try
+
+	network             *Network
+	hops                int
+	began, bothStopping time.Time
+}
+
+// Pursue begins a Chase.
+func (n *Network) Pursue(first ID) Pursuit { return Pursuit{At: first, network: n} }
+
+// Next takes the outcome of a try. It reports whether to try again, at At, or else returns the outcome of the Chase.
+func (p *Pursuit) Next(ctx context.Context, err error) (again bool, _ error) {
 	const freeHops, pauseStep, longestPause = 2, 5 * time.Millisecond, 100 * time.Millisecond
-	var began, bothStopping time.Time
-	for at, hops := first, 0; ; hops++ {
-		err := try(at)
-		if err == nil {
-			return nil
-		} else if elsewhere, ok := errors.AsType[*base.Elsewhere](err); ok {
-			at = ID(elsewhere.Node)
-			if elsewhere.JustLeft {
-				hops = 0
-			}
-		} else if errors.Is(err, ErrNotSent) && !errors.Is(err, version.ErrIncompatible) {
-			at = n.cfg.Self
-		} else {
-			return err
+	if err == nil {
+		return false, nil
+	} else if elsewhere, ok := errors.AsType[*base.Elsewhere](err); ok {
+		p.At = ID(elsewhere.Node)
+		if elsewhere.JustLeft {
+			p.hops = 0
 		}
-		if n.refusing.Load() && errors.Is(err, ErrStopping) {
-			if bothStopping = cmp.Or(bothStopping, time.Now()); time.Since(bothStopping) > stoppingLimit {
-				return fmt.Errorf("%w: this node is stopping, and so is the database's", base.ErrNotCommitted)
-			}
+	} else if errors.Is(err, ErrNotSent) && !errors.Is(err, version.ErrIncompatible) {
+		p.At = p.network.cfg.Self
+	} else {
+		return false, err
+	}
+	if p.network.refusing.Load() && errors.Is(err, ErrStopping) {
+		if p.bothStopping = cmp.Or(p.bothStopping, time.Now()); time.Since(p.bothStopping) > stoppingLimit {
+			return false, fmt.Errorf("%w: this node is stopping, and so is the database's", base.ErrNotCommitted)
 		}
-		if hops == 0 {
-			began = time.Now()
-		} else if time.Since(began) > ChaseLimit {
-			return fmt.Errorf("%w: no node has served the database for %v (%v)", base.ErrNotCommitted, ChaseLimit, err)
-		}
-		select {
-		case <-time.After(min(time.Duration(hops-freeHops)*pauseStep, longestPause)):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	}
+	if p.hops == 0 {
+		p.began = time.Now()
+	} else if time.Since(p.began) > ChaseLimit {
+		return false, fmt.Errorf("%w: no node has served the database for %v (%v)", base.ErrNotCommitted, ChaseLimit, err)
+	}
+	select {
+	case <-time.After(min(time.Duration(p.hops-freeHops)*pauseStep, longestPause)):
+		p.hops++
+		return true, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
 	}
 }

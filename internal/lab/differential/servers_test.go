@@ -58,7 +58,7 @@ func (v *varve) checkpoint(t *testing.T, name string) {
 	s := v.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{ID: 1 << 30})
 	defer s.Close()
 	s.Principal().Identify() // as its first statement would
-	d, err := v.engine.Open(sql.NewContext(t.Context(), sql.WithSession(s)), name)
+	d, err := v.engine.Open(sql.NewContext(t.Context(), sql.WithSession(s.Library())), name)
 	if err == nil {
 		err = d.Manager().DB().Checkpoint(t.Context())
 	}

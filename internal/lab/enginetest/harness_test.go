@@ -84,9 +84,9 @@ func (h *harness) NewEngine(*testing.T) (enginetest.QueryEngine, error) {
 func (h *harness) NewSession() *sql.Context {
 	h.session = h.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{})
 	h.engine.life.Cleanup(h.session.Close)
-	h.session.SetCurrentDatabase("mydb")
+	h.session.Library().SetCurrentDatabase("mydb")
 	for _, name := range []string{"collation_server", "collation_connection"} { // the suites expect go-mysql-server's
-		h.session.SetSessionVariable(h.NewContext(), name, sql.Collation_Default.Name())
+		h.session.Library().SetSessionVariable(h.NewContext(), name, sql.Collation_Default.Name())
 	}
 	return h.NewContext()
 }
@@ -95,7 +95,13 @@ func (h *harness) NewContext() *sql.Context {
 	if h.session == nil {
 		return sql.NewEmptyContext()
 	}
-	return sql.NewContext(h.t.Context(), sql.WithSession(h.session))
+	return sql.NewContext(h.t.Context(), sql.WithSession(client{h.session.Library(), h.session}))
+}
+
+// client lets a context say which session is to run a query.
+type client struct {
+	sql.Session
+	session *session.Session
 }
 
 type engine struct {
@@ -126,7 +132,7 @@ func (e *engine) Query(ctx *sql.Context, query string) (sql.Schema, sql.RowIter,
 }
 
 func (e *engine) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
-	result, err := execute(ctx.Session.(*session.Session), query, bindings)
+	result, err := execute(ctx.Session.(client).session, query, bindings)
 	if err != nil {
 		return nil, nil, nil, err
 	} else if len(result.Wire.Fields) == 0 {

@@ -1,6 +1,6 @@
-// Package conn is the client's end of a session: the state machine that decides what a connection may run after
-// a command has failed. It does no I/O, and never sees a statement's text or syntax tree. Its caller describes each
-// thing that happens as an Event, passes that to Step, and carries out the Effects.
+// Package conn is the client's end of a session, as a state machine: it decides what a connection may run, which replies
+// must be kept back, and what an error may claim. It does no I/O, and knows a statement only by its parse.Traits.
+// Package session describes each thing that happens as an Event, passes that to Step, and carries out the Effects.
 //
 // The problem is that Varve can fail where MySQL cannot. In MySQL only a write, a locking read or a COMMIT can lose
 // a transaction and keep its connection, and no fault fails a BEGIN, a SET or a USE. So applications and drivers
@@ -11,11 +11,22 @@
 //	opener.go  the command that was to begin a transaction has failed
 //	setup.go   a command that was to prepare the session, such as SET or USE, has failed
 //
+// Two more parts look beyond a single command:
+//
+//	held.go    the replies to a pipeline are kept back, so that it waits for the store only once
+//	call.go    several commands make one call of an application, which may have committed
+//
 // The events of one command come in this order:
 //
 //	SentEarly      if it was sent before the last reply had arrived
+//	Continued      if it came in the same packet as the last
+//	Received
+//	Sending        if State.MayHold; Step says whether its reply may be held
 //	Arrived        Step says whether to run it
+//	RowsSent       for each batch of rows, if replies are held
 //	Ran            if it was run
+//	Returned       if State.Holding; Step says what becomes of the held replies
+//	Finished       Step says what its error may claim
 //	Answered       the client gets its outcome
 //	RestSkipped    if it failed, and its text has more statements
 //	OpenerFailed   if it failed, and may have been meant to begin a transaction
@@ -23,7 +34,7 @@
 // Invariants:
 //   - No statement that its client meant for a transaction commits alone.
 //   - A command that Step refuses has not been run.
-//   - While State.Calm holds, a command that succeeds changes nothing here, so its events may be left out.
+//   - While State.Calm holds, a command that succeeds changes no guard, so its Arrived, Ran and Answered may be left out.
 package conn
 
 import (
@@ -32,10 +43,17 @@ import (
 	"github.com/varvedb/varve/internal/sql/txnmode"
 )
 
-// State is all that the guards remember. The zero State is that of a new connection.
+// State is all that the client's end remembers. A new connection has only its IsBuiltIn.
 type State struct {
-	// Mode is that of the session's transaction. Running a command changes it too, so the caller updates it before each Step.
+	// Mode is that of the session's transaction. Only Step enters or leaves a failed mode. Running
+	// a command changes any other, so the caller updates such a one before each Step.
 	Mode txnmode.Mode
+	// IsBuiltIn tells a built-in function from a stored one, which may use rows.
+	IsBuiltIn func(name string) bool
+
+	pipeline pipeline
+	held     heldReplies
+	call     call
 
 	loss    loss // what ended the transaction, if Mode is a failed one
 	opener  failedOpener
@@ -52,6 +70,16 @@ type Effects struct {
 	// Suspect says that a failed command may have been meant to change what the session keeps, such as a variable. The command
 	// that is to be run names nothing of that kind, but its triggers and views might, and it must fail if one of those reads any.
 	Suspect bool
+	// Spared says that no node may refuse the command for overload, as an earlier part of its packet may have had an effect.
+	Spared bool
+	// ConfirmHeld says to wait for the held replies before the command runs, and to report that they were Confirmed.
+	ConfirmHeld bool
+	// Mark says to note the session as it is, before the first reply that may be held. Unmark says to forget that.
+	Mark, Unmark bool
+	// MayHold says that the command's reply need not be confirmed yet.
+	MayHold bool
+	// Void says to end the transaction wherever it is, and to put the session back at its mark. Err then replaces each held reply.
+	Void bool
 	// RollBack says to roll back any transaction that the command has opened.
 	RollBack bool
 	// Changed says that the session has changed without the knowledge of the node that ran its last command.
@@ -68,6 +96,20 @@ func Step(s State, event Event) (State, Effects) {
 	switch e := event.(type) {
 	case SentEarly:
 		effects = s.sentEarly(e)
+	case Continued:
+		s.call.samePacket = true
+	case Received:
+		effects = s.received(e)
+	case Sending:
+		effects = s.sending(e)
+	case RowsSent:
+		s.held.any = false // a batch is confirmed with all that came before it
+	case Returned:
+		effects = s.returned(e)
+	case Confirmed:
+		effects = s.confirmed(e)
+	case Finished:
+		effects = s.finished(e)
 	case Arrived:
 		effects = s.arrived(e)
 	case Ran:
@@ -78,13 +120,8 @@ func Step(s State, event Event) (State, Effects) {
 		s.noteOpener(e)
 	case RestSkipped:
 		s.noteSkipped(e)
-	case HeldRepliesLost:
-		s.lose(e.Err)
 	case Reset:
-		s = State{setup: s.setup}
-	}
-	if !effects.Run {
-		s.running = passage{}
+		s = State{IsBuiltIn: s.IsBuiltIn, setup: s.setup}
 	}
 	return s, effects
 }
@@ -100,7 +137,21 @@ func (s *State) DependsOnHearing() bool {
 	return s.opener.opening != parse.OpensNothing || s.setup.fresh || s.setup.endangers != noDependents
 }
 
+// pipeline says where the present command stands among those that its client has sent without waiting for replies.
+type pipeline struct {
+	early     bool // it was sent before the last was answered
+	followed  bool // the next has arrived already
+	nextEarly bool
+}
+
+func (s *State) received(e Received) Effects {
+	s.pipeline = pipeline{early: s.pipeline.nextEarly, followed: e.Followed, nextEarly: e.Followed}
+	s.held.void = nil
+	return Effects{Spared: s.joinCall(e)}
+}
+
 func (s *State) sentEarly(e SentEarly) Effects {
+	s.pipeline.nextEarly = true
 	s.opener.unheard, s.setup.unheard = true, s.setup.unheard || s.setup.fresh
 	if e.BehindLoss {
 		s.Mode = txnmode.Lost
@@ -119,7 +170,8 @@ func (s *State) arrived(e Arrived) Effects {
 	effects := s.passLoss(e)
 	effects.Suspect = effects.Run && s.setup.endangers != noDependents
 	if !effects.Run {
-		s.leaveOpener(e.Command, effects.Err, e.Followed)
+		s.leaveOpener(e.Command, effects.Err)
+		s.running = passage{}
 	}
 	return effects
 }
@@ -130,7 +182,8 @@ func (s *State) ran(e Ran) Effects {
 	if effects.Err != nil {
 		e.Err = effects.Err
 	}
-	s.leaveOpener(e.Command, e.Err, e.Followed)
+	s.leaveOpener(e.Command, e.Err)
+	s.running = passage{}
 	return effects
 }
 

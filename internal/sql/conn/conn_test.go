@@ -47,13 +47,14 @@ func (c *client) step(e Event) (effects Effects) {
 }
 
 // send takes one command through all its events. It reports whether the command was run, and its reply.
-func (c *client) send(name string, outcome error, p Pipeline) (ran bool, err error) {
+func (c *client) send(name string, outcome error, early, ahead bool) (ran bool, err error) {
 	command := commands[name]
 	behindLoss := c.TakePresumedLoss()
-	if p.Early {
+	if early {
 		c.step(SentEarly{BehindLoss: behindLoss})
 	}
-	effects := c.step(Arrived{command, p})
+	c.step(Received{Statement: &parse.Statement{}, Followed: ahead})
+	effects := c.step(Arrived{command, ahead})
 	ran, err, c.ranAlone = effects.Run, effects.Err, effects.Run && !c.Mode.Open()
 	if ran {
 		began := Transaction{Mode: c.Mode, Provisional: c.provisional}
@@ -62,13 +63,13 @@ func (c *client) send(name string, outcome error, p Pipeline) (ran bool, err err
 		} else if name == "begin" && outcome == nil {
 			c.Mode = txnmode.Explicit
 		}
-		if err = c.step(Ran{command, p, outcome, true, began}).Err; err == nil {
+		if err = c.step(Ran{command, ahead, outcome, true, began}).Err; err == nil {
 			err = outcome
 		}
 	}
-	c.step(Answered{command, err, p.SentAhead})
+	c.step(Answered{command, err, ahead})
 	if err != nil && name == "begin" {
-		c.step(OpenerFailed{Opening: parse.OpensOne, Err: err, Bounds: true, InTransaction: c.Mode.Open() || c.Mode == txnmode.Lost, SentAhead: p.SentAhead})
+		c.step(OpenerFailed{Opening: parse.OpensOne, Err: err, Bounds: true, InTransaction: c.Mode.Open() || c.Mode == txnmode.Lost, SentAhead: ahead})
 	}
 	return ran, err
 }
@@ -86,7 +87,7 @@ func TestTranscripts(t *testing.T) {
 				continue
 			}
 			ahead := slices.Contains(words, "ahead")
-			ran, err := c.send(words[0], outcomes[words[1]], Pipeline{Early: slices.Contains(words, "early"), Followed: ahead, SentAhead: ahead})
+			ran, err := c.send(words[0], outcomes[words[1]], slices.Contains(words, "early"), ahead)
 			reply := "OK"
 			if err != nil {
 				reply = fmt.Sprint(sqlerr.Translate(err).Num)
@@ -107,7 +108,7 @@ func TestNoWriteOfATransactionCommitsAlone(t *testing.T) {
 				for _, ahead := range []bool{false, true} {
 					next, history := c, history+name+" "+outcome+map[bool]string{true: " ahead"}[ahead]+"; "
 					wasCalm := next.Calm() && !(sentAhead && next.loss.presumedHeard)
-					ran, err := next.send(name, outcomes[outcome], Pipeline{Early: sentAhead, Followed: ahead, SentAhead: ahead})
+					ran, err := next.send(name, outcomes[outcome], sentAhead, ahead)
 					if name == "update" && believes && next.ranAlone {
 						t.Fatalf("the last write ran outside a transaction: %s", history)
 					} else if wasCalm && (!ran || err == nil && !next.Calm()) {

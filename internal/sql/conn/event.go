@@ -6,43 +6,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/txnmode"
 )
 
-// Command is all that the guards know of a statement. For an EXECUTE, it describes the statement that is named.
-type Command struct {
-	// Role is one of Aside, Step, Begin, Commit, ImplicitCommit, Rollback and Unlock, which is as finely as a failed mode tells statements apart.
-	Role txnmode.Event
-	// Describes says that the statement is only being prepared.
-	Describes bool
-
-	// Ends says that it is a COMMIT or a ROLLBACK, and Chains that it also says AND CHAIN.
-	Ends, Chains bool
-	// SetsAutocommit says that it assigns that variable.
-	SetsAutocommit bool
-	// Uses says that it is a USE, and Leaves that it names another database than the current one.
-	Uses, Leaves bool
-
-	// Plain says that it names nothing which the session keeps. It reads or writes rows, or is a bound of a transaction.
-	Plain bool
-	// Locks says that it changes or locks rows, so that in MySQL too it could lose its transaction in a deadlock.
-	Locks bool
-	// MayWrite says that it is a write or a CALL.
-	MayWrite bool
-	// StandsAlone says that it commits the open transaction first, and is never part of one.
-	StandsAlone bool
-	// Noticed says that it is a query of rows, a write or a commit, whose errors no driver or framework keeps to itself.
-	Noticed bool
-	// ErrorIgnored says that its sender would take an error for an empty result, and notices only that the connection has ended.
-	ErrorIgnored bool
-}
-
-// RoleIn returns the command's role for a transaction in the given mode. A lost transaction refuses prepares too,
-// since a driver may send the execution of one that succeeds behind the application's ROLLBACK.
-func (c Command) RoleIn(mode txnmode.Mode) txnmode.Event {
-	if c.Describes && mode != txnmode.Lost {
-		return txnmode.Aside
-	}
-	return c.Role
-}
-
 // Event is something that has happened to a connection. It is one of the types below.
 type Event interface{ isEvent() }
 
@@ -52,16 +15,44 @@ type SentEarly struct {
 	BehindLoss bool
 }
 
+// Continued says that the next statement came in the same packet as the last.
+type Continued struct{}
+
+// Received says that a command has been read, and its statement parsed.
+type Received struct {
+	Statement *parse.Statement
+	// Followed says that the next statement has arrived already.
+	Followed bool
+	// InTransaction says that the client has been told that a transaction is open.
+	InTransaction bool
+}
+
+// Sending says what is to be run for the command: for an EXECUTE, the statement that it names.
+type Sending struct{ Statement *parse.Statement }
+
+// RowsSent says that a batch of the command's rows is leaving, ahead of its reply.
+type RowsSent struct{}
+
+// Returned says how a command that was Sending has left its transaction.
+type Returned struct {
+	Err error
+	// Bound says that the transaction is open and has used a database. Withheld says that a reply of it is not yet confirmed.
+	Bound, Withheld bool
+}
+
+// Confirmed says how the wait for the held replies has ended.
+type Confirmed struct{ Err error }
+
+// Finished says that a command will not be run again.
+type Finished struct {
+	Err error
+	// Committed says that it has committed something.
+	Committed bool
+}
+
 // Arrived says that a command is ready to run.
 type Arrived struct {
 	Command
-	Pipeline
-}
-
-// Pipeline says where a command stands among those that its client has sent without waiting for replies.
-type Pipeline struct {
-	Early    bool // it was sent before the last was answered
-	Followed bool // the next has arrived already
 	// SentAhead says that the client may have sent more of its transaction, and so cannot know of this command's failure.
 	SentAhead bool
 }
@@ -69,8 +60,8 @@ type Pipeline struct {
 // Ran says how a command ended.
 type Ran struct {
 	Command
-	Pipeline
-	Err error
+	SentAhead bool
+	Err       error
 	// Autocommit is the value of that variable.
 	Autocommit bool
 	// Began describes the transaction as the command found it.
@@ -110,17 +101,20 @@ type OpenerFailed struct {
 	SentAhead     bool
 }
 
-// HeldRepliesLost says that the transaction has ended while replies of it were being held back, which Err now replaces.
-type HeldRepliesLost struct{ Err error }
-
 // Reset says that the client has reset its connection. That keeps the current database, and so what has failed to set it.
 type Reset struct{}
 
-func (SentEarly) isEvent()       {}
-func (Arrived) isEvent()         {}
-func (Ran) isEvent()             {}
-func (Answered) isEvent()        {}
-func (RestSkipped) isEvent()     {}
-func (OpenerFailed) isEvent()    {}
-func (HeldRepliesLost) isEvent() {}
-func (Reset) isEvent()           {}
+func (SentEarly) isEvent()    {}
+func (Arrived) isEvent()      {}
+func (Ran) isEvent()          {}
+func (Answered) isEvent()     {}
+func (RestSkipped) isEvent()  {}
+func (OpenerFailed) isEvent() {}
+func (Continued) isEvent()    {}
+func (Received) isEvent()     {}
+func (Sending) isEvent()      {}
+func (RowsSent) isEvent()     {}
+func (Returned) isEvent()     {}
+func (Confirmed) isEvent()    {}
+func (Finished) isEvent()     {}
+func (Reset) isEvent()        {}

@@ -41,7 +41,7 @@ func (s *State) passLoss(e Arrived) Effects {
 		return Effects{Run: true}
 	}
 	role := e.RoleIn(before)
-	if role == txnmode.Aside && before == txnmode.Lost && e.Early && e.SentAhead && !e.Describes { // its client has not heard of the loss
+	if role == txnmode.Aside && before == txnmode.Lost && s.pipeline.early && e.SentAhead && !e.Describes { // its client has not heard of the loss
 		role = txnmode.Step
 	}
 	after, action := before.On(role)

@@ -60,7 +60,7 @@ func (s *State) refuseBehindOpener(c Command) error {
 }
 
 // leaveOpener lowers the guard once a command has put the opener's failure right.
-func (s *State) leaveOpener(c Command, err error, followed bool) {
+func (s *State) leaveOpener(c Command, err error) {
 	if s.running.behind == parse.OpensNothing {
 		return
 	}
@@ -69,6 +69,6 @@ func (s *State) leaveOpener(c Command, err error, followed bool) {
 	}
 	// A client hears of a failed CALL, if the end of its transaction is the last command that it has sent.
 	if c.Ends && s.opener.opening == parse.MayOpen {
-		s.opener.unheard = followed
+		s.opener.unheard = s.pipeline.followed
 	}
 }

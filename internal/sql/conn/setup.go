@@ -81,7 +81,7 @@ func (s *State) guardDependents(err error, which dependents) {
 
 // refuseBehindSetup returns an error if a command may depend on a setup that has failed.
 func (s *State) refuseBehindSetup(e Arrived) error {
-	if !e.Early { // its client has had every reply
+	if !s.pipeline.early { // its client has had every reply
 		s.setup.endangers = noDependents
 	}
 	s.setup.fresh = false

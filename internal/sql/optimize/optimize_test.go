@@ -117,7 +117,7 @@ func TestColdLookupsShareTheirTrips(t *testing.T) {
 }
 
 func (c *client) database(engine *session.Engine) *db.DB {
-	d, err := engine.Open(sql.NewContext(c.t.Context(), sql.WithSession(c.Session)), "d")
+	d, err := engine.Open(sql.NewContext(c.t.Context(), sql.WithSession(c.Library())), "d")
 	if err != nil {
 		c.t.Fatal(err)
 	}

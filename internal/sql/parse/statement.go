@@ -45,8 +45,9 @@ type Statement struct {
 	AST     sqlparser.Statement
 	Rows    *Rows // if it is abridged
 	Kind    Kind
-	Params  int  // how many placeholders it has, if it came from Prepare
-	Spatial bool // it names a spatial type
+	Object  string // the database or the prepared statement that it acts on, if a trait says so
+	Params  int    // how many placeholders it has, if it came from Prepare
+	Spatial bool   // it names a spatial type
 	Hints   Hints
 	// Misleading is the error for a client that sends it, if MySQL would read it otherwise. Stored code keeps its meaning.
 	Misleading error

@@ -8,7 +8,7 @@ import (
 )
 
 // Traits are what a statement may do, as far as its syntax tells. Where it does not tell, the statement has the trait.
-type Traits uint32
+type Traits uint64
 
 // The traits.
 const (
@@ -46,7 +46,43 @@ const (
 	// LAST_INSERT_ID() or the like. Stored code that it runs is not looked into.
 	UsesSession
 
-	walked // the clauses have been looked at
+	walked       // the clauses have been looked at
+	searched     // and so have the names of its functions: see CallsStoredFunction
+	callsUnknown // one of those is not built in
+
+	// The traits from here on say what kind of statement it is: see verbs.go.
+
+	// Selects is a SELECT, or any other query that begins like one.
+	Selects
+	// ChangesRows is an INSERT, a REPLACE, an UPDATE or a DELETE.
+	ChangesRows
+	// Shows is a SHOW, and ShowsClientsNode is a SHOW STATUS that is about the client's connection or its node.
+	Shows
+	ShowsClientsNode
+	// Begins is BEGIN or START TRANSACTION. It may also say WITH CONSISTENT SNAPSHOT, or READ ONLY.
+	Begins
+	TakesSnapshot
+	SaysReadOnly
+	// Ends is a COMMIT, which also has MayCommit, or a ROLLBACK. Chains says AND CHAIN.
+	Ends
+	Chains
+	// UsesSavepoint sets a savepoint, releases one or rolls back to one.
+	UsesSavepoint
+	// Sets is a SET. It may set autocommit. SetsConstants needs no database and no account, and so can outlive any fault.
+	Sets
+	SetsAutocommit
+	SetsConstants
+	// LocksTables and UnlocksTables are those statements.
+	LocksTables
+	UnlocksTables
+	// NeedsNoOwner is a KILL or a SET GLOBAL read_only, which any node can run.
+	NeedsNoOwner
+	// ChoosesDatabase is a USE, and DropsDatabase a DROP DATABASE, of the statement's Object.
+	ChoosesDatabase
+	DropsDatabase
+	// Executes is an EXECUTE, and ReplacesPrepared a PREPARE or a DEALLOCATE, of the statement's Object.
+	Executes
+	ReplacesPrepared
 
 	ofClauses = UsesRows | Locks | LocksForUpdate | UsesNamedLocks | TakesNamedLock | UsesSession
 )
@@ -59,8 +95,8 @@ func (s *Statement) Is(any Traits) bool {
 	if s.clauses == nil {
 		return clauseTraits(s.AST)&any != 0
 	}
-	if s.clauses.Load() == 0 {
-		s.clauses.Store(uint32(clauseTraits(s.AST) | walked))
+	if Traits(s.clauses.Load())&walked == 0 {
+		s.clauses.Or(uint32(clauseTraits(s.AST) | walked))
 	}
 	return Traits(s.clauses.Load())&any != 0
 }
@@ -85,6 +121,7 @@ func (s *Statement) classified() *Statement {
 	default:
 		s.traits = traitsOf(s.AST)
 	}
+	s.noteVerb()
 	return s
 }
 

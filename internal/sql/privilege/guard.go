@@ -7,12 +7,21 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// Guard runs a statement of any kind, a client's or a routine's. What it needs is often known only once its names have been
-// looked up, so its own code asks. If that forgets to, the statement fails here, before it is answered or its transaction commits.
-func (c *Checker) Guard(st *parse.Statement, run func() error) error {
-	before := c.asked
-	if err := run(); err != nil || c.asked != before || isOpenToAll(st) {
-		return err
+// Guard is what a Checker had been asked as a statement began, of any kind, a client's or a routine's. What a statement needs is often known
+// only once its names have been looked up, so its own code asks. If that forgets to, the statement fails at Guard.End, before it is
+// answered or its transaction commits.
+type Guard struct {
+	checker *Checker
+	asked   uint64
+}
+
+// Guard comes before a statement runs.
+func (c *Checker) Guard() Guard { return Guard{c, c.asked} }
+
+// End returns the outcome of the statement, or an error if that has succeeded without asking.
+func (g Guard) End(st *parse.Statement, outcome error) error {
+	if outcome != nil || g.checker.asked != g.asked || isOpenToAll(st) {
+		return outcome
 	}
 	return sqlerr.Internal.New("Internal error: no privilege was checked for a statement of type %T", st.AST)
 }

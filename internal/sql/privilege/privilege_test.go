@@ -64,7 +64,8 @@ func TestAStatementThatAsksForNoPrivilegeFails(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		forgot, asked := c.Guard(st, func() error { return nil }), c.Guard(st, func() error { return c.Authorize(nil, nil) })
+		forgot, guard := c.Guard().End(st, nil), c.Guard()
+		asked := guard.End(st, c.Authorize(nil, nil))
 		if (forgot == nil) != open || asked != nil {
 			t.Errorf("%s gives %v if it does not ask, and %v if it does", text, forgot, asked)
 		}

@@ -1,151 +1,101 @@
-// Package run defines the one call by which the client's end of a session has a statement run at the owner's end.
-// Nothing implements it yet: package session still does that work itself. journal/statement-path.md has the order of the move.
+// Package run is the owner's end of a session: it runs statements in transactions, on the node that has their database.
+// Other packages parse, plan and execute a statement. Everything around that is decided here: when a transaction begins and
+// commits, what a failed statement leaves behind, what must be confirmed before a reply, and when statements are replayed.
 //
-// The client's end, package conn, holds all that must outlast a change of owner: the session's state, and the statements
-// of its open transaction with the digests of their replies. The owner's end holds only the transaction's reads, writes
-// and locks. It admits a request, executes it, and then confirms its reply or commits, in one retry loop.
+// The client's end, package session, hands each Request to a Runner. That is either a Local, or a link to a Local on another
+// node (guest.go). This package never calls the client's end, except to deliver rows. Begin reading at Local.Run:
 //
-// A Runner is either that owner's end, or a link to it on another node. Its caller cannot tell which. So a Request and a
-// Reply hold only data that can be sent, and a Runner never calls back into the session, except to deliver rows.
+//	local.go       admit a request, attempt it, and confirm its reply or commit, until it need not run again
+//	execute.go     one run of a statement, and what is undone if it fails
+//	boundaries.go  how transactions begin and end
+//	confirm.go     what a reply waits for
+//	retry.go       where work runs again from, and replay.go, how a transaction does
 //
 // Invariants:
-//   - A Runner carries one request at a time.
-//   - A reply, or a batch of rows, is confirmed before it leaves the Runner, unless its plan used no data or it says Held.
-//   - A Runner never runs a request twice in a way that its caller could see. Only the caller sends one again.
+//   - A transaction uses the rows of one database, its main one. So does a statement, wherever the databases are.
+//   - A statement that fails leaves no write behind, but a CALL keeps those of the statements before the one that failed.
+//   - Nothing that depends on data reaches the client, not even an error, until the lease has been checked.
+//   - A replay stands only if every reply that the client has seen comes out the same.
+//   - Package txnmode decides how the transaction's mode changes, from the statement's parse.Traits.
+//   - Package rerun decides whether a statement that failed while it ran may run again.
 package run
 
 import (
 	"context"
-	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/ticket"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/txnmode"
-	"github.com/varvedb/varve/internal/sql/value"
+	"github.com/varvedb/varve/internal/sql/planner"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// Runner runs one session's requests on one node.
+// Runner runs one session's requests on one node, one at a time. It never runs a request twice in a way that its caller could see.
 type Runner interface {
-	// Run carries out a request, and fills in the caller's reply. Every failure is in the reply, with the Fate of the
-	// request, so that no caller can take an error for "not run" by mistake. The end of ctx is KILL QUERY.
-	Run(ctx context.Context, req *Request, rows Rows, reply *Reply)
-	// Close rolls back the open transaction, and releases the session's locks on that node.
-	Close()
+	// Run carries out a request. Whatever it returns may be told to the client, unless the Runner then Withholds. The end
+	// of ctx is KILL QUERY. Two errors say that the request has left the session as it was, and is to be sent again: a bare
+	// *base.Elsewhere, which names the node to send it to, and ErrMustWrite.
+	Run(ctx context.Context, req *Request, stream Stream) (*Result, error)
+	// Bound reports whether the transaction has used a database on that node, so that its later requests must go to this Runner.
+	Bound() bool
+	// Withholds reports whether a reply to a request that said MayHold is not yet confirmed, and so must be kept from the client.
+	Withholds() bool
+	// Confirm waits until those replies may be told. Its error must replace them, and the transaction cannot go on.
+	Confirm() error
+	// AwaitMemory calls wait, which gets memory for the next request. If that stalls, the transaction does not keep others waiting for its rows.
+	AwaitMemory(ctx context.Context, wait func(context.Context) error) error
 }
 
-// Rows receives the result sets of a request, in order. An error ends the statement.
-type Rows interface {
-	// Begin starts a result set. A CALL may have several.
-	Begin([]Column) error
-	// Add takes the selected rows of a batch, which is valid only during the call.
-	Add(*value.Batch) error
-}
+// Result is what a statement returns, or one batch of that.
+type Result = output.Result
 
-// Column describes one column of a result set.
-type Column struct {
-	Name, Table                           string // as the statement calls them
-	Database, OriginalTable, OriginalName string // empty for an expression
-	Type                                  value.Type
-}
+// Stream takes the batches of a long result but the last, each as safe to tell as the reply. If it is nil, the Result has all the rows.
+type Stream = func(*Result) error
 
-// Op is what a request asks for.
-type Op uint8
-
-const (
-	// Execute runs the statement.
-	Execute Op = iota
-	// Describe only plans it, and gives the columns of its result.
-	Describe
-	// Replay runs it again, on a new owner. It fails with a conflict unless its reply has the request's Digest.
-	Replay
-	// Confirm has no statement. It waits until the replies that are Held may be told.
-	Confirm
-	// Resolve has none either. It asks a new owner for the Fate of the request that had this CommitID.
-	Resolve
-)
-
-// Request is one statement, with all that its outcome depends on besides the data.
+// Request is a statement with all that running it depends on, other than the database and the session's variables.
+// The client's end makes one for each command, and that same one goes to every Runner that is tried, and into the replay log.
 type Request struct {
-	Op        Op
-	Statement *parse.Statement
-	Args      *value.Batch // one row, or nil
-	// Mode is that of the transaction. Only the client's end changes it, by txnmode.Mode.On.
-	Mode txnmode.Mode
-	// Changes has what has changed in the session since this Runner last heard, or all of it for a new Runner.
-	Changes SessionChanges
-	Ticket  ticket.Ticket
-	// Budget is how long the request may yet wait in queues, on every node together.
-	Budget time.Duration
+	planner.Input
 
-	// Time and Seed give NOW(), RAND() and UUID() the same values each time that the request runs.
-	Time base.Timestamp
-	Seed [32]byte
-	// Digest is that of the reply which the client was given, for a Replay.
-	Digest Digest
-	// MayHold says that the next statement has arrived, so the client is not waiting for this reply.
-	MayHold bool
-	// CommitID is set if the request may commit.
-	CommitID CommitID
+	// The client's end sets these.
+	Counts         forward.Counts // of the conditions that the statement before has left
+	OnReplica      bool           // a replica should answer it, if its database has any
+	Spared         bool           // no node may refuse it for overload
+	Suspect        bool           // see conn.Effects.Suspect
+	MayHold        bool           // the next statement has arrived, so its client is not waiting for this reply
+	BoundElsewhere bool           // the transaction is on another node, and this request needs none of it
+
+	// Runners set these.
+	forward.Progress
+	// OpensNothing says that it is a CALL that has failed, and would have left no transaction open anyway.
+	OpensNothing bool
+
+	forwardedAt  clock.Instant // by the clock of the client's node, or zero
+	commitBefore base.Commit   // the session's last, when the request arrived
+	admitted     bool          // it has had a turn on this node
+	rehearsed    rehearsal
+
+	record
 }
 
-// CommitID names the commits of one request, so that a later owner can say whether they were made.
-// The request runs only in that database and epoch, and only if the log will store its Nonce.
-type CommitID struct {
-	DB    base.DatabaseID
-	Epoch base.Epoch
-	Nonce [16]byte
+// Moved says that the request is to go to another node. It is new to that node, even if that is this one again, unless a planned move has cut it short.
+func (r *Request) Moved(to *base.Elsewhere) { r.admitted, r.Spared = false, r.Spared || to.JustLeft }
+
+// MustWrite follows ErrMustWrite. It makes the request the given statement again, as one that may write.
+func (r *Request) MustWrite(sent *parse.Statement) {
+	r.Statement, r.Using, r.positions = sent.AsWrite(), nil, nil
 }
 
-// SessionChanges is an encoding of variables, the current database, temporary tables and the like. Only the two ends read it.
-type SessionChanges []byte
-
-// Digest stands for all that a reply has told the client.
-type Digest [16]byte
-
-// Fate says what became of a request, and so what its caller may do next.
-type Fate uint8
-
-const (
-	// Unknown may have committed. It is the zero Fate, so that a path which forgets to set one claims nothing.
-	Unknown Fate = iota
-	// Done has had its whole effect.
-	Done
-	// NotRun has had none, and has shown nothing. It may be sent again, to the node that Err names if that is a *base.Elsewhere.
-	NotRun
-	// Undone has failed, and has undone itself. The transaction goes on.
-	Undone
-	// RolledBack has failed, and has taken the whole transaction with it. Nothing was committed.
-	RolledBack
-	// PartlyCommitted has failed after committing some of its work, as a CALL or DDL can.
-	PartlyCommitted
-)
-
-// Reply is the end of a request. Its caller keeps one and passes it each time, so that a reply allocates nothing.
-type Reply struct {
-	Fate Fate
-	Err  error // nil only if Fate is Done
-
-	AffectedRows, InsertID uint64
-	Info                   string
-	Warnings               []Warning
-	// Commit is the last that the request made, or zero.
-	Commit base.Commit
-	// Changes has what the request changed in the session.
-	Changes SessionChanges
-	// Waited is how much of the request's Budget it has spent.
-	Waited time.Duration
-
-	// Held says that the reply is not confirmed, and must be kept back until a later request has been.
-	Held bool
-	// Bound says that the transaction has used a database there, so its later requests must go to the same Runner.
-	Bound bool
-	// Digest is zero if the request cannot be replayed.
-	Digest Digest
+// MustFinish reports whether a request that has failed is to be run again, with a context that KILL QUERY does not end. It is
+// too late to interrupt a CREATE DATABASE that has made its database, which still needs its collation.
+func (r *Request) MustFinish(ctx context.Context, err error) bool {
+	return r.Created && ctx.Err() != nil && sqlerr.Interrupted.Is(err)
 }
 
-// Warning is one row of SHOW WARNINGS.
-type Warning struct {
-	Level, Message string
-	Code           uint16
+// goesOn reports whether the client's end answers an error by sending the request again.
+func goesOn(err error) bool {
+	_, moved := err.(*base.Elsewhere)
+	return moved || err == ErrMustWrite
 }

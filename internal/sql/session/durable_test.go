@@ -231,8 +231,8 @@ func TestARoundingNoteWaitsOnlyForWhatItReveals(t *testing.T) {
 			committed := l.start(l.connect("use d"), "update prices set price = price + 1")
 			l.must(reader, query)
 			synctest.Wait()
-			if waited := len(committed) > 0; waited != waits || reader.WarningCount() != 1 {
-				l.Errorf("%s gave %d notes; waited: %v", query, reader.WarningCount(), waited)
+			if waited := len(committed) > 0; waited != waits || reader.Library().WarningCount() != 1 {
+				l.Errorf("%s gave %d notes; waited: %v", query, reader.Library().WarningCount(), waited)
 			}
 			<-committed
 		})
@@ -320,7 +320,7 @@ func TestAStatementThatCannotBeAnsweredLeavesNothingThatItRead(t *testing.T) {
 		first := l.start(l.connect("use d", impatient), "update t set n = 77 where id = 1")
 		got := replyTo(reader, "select @n := n, last_insert_id(n), concat(n, 'x') + 0 from t where id = 1")
 		<-first
-		got += fmt.Sprint(", ", len(reader.Warnings()), ", ", replyTo(reader, "select @n, last_insert_id()"))
+		got += fmt.Sprint(", ", len(reader.Library().Warnings()), ", ", replyTo(reader, "select @n, last_insert_id()"))
 		if got != "error 50004, 1, [[5 0]]" {
 			l.Errorf("got %s", got)
 		}

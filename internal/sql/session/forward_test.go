@@ -231,7 +231,7 @@ func TestWarningsBeyondThoseKeptAreCountedOnAnotherNode(t *testing.T) {
 	run("create database d", "use d", "create table t (s text)",
 		"insert into t with recursive n (i) as (select 1 union all select i + 1 from n where i < 50) select 'x' from n",
 		"select sum(a.s + 0) from t a, t b")
-	if kept := len(s.Warnings()); kept > 1025 {
+	if kept := len(s.Library().Warnings()); kept > 1025 {
 		t.Errorf("the session keeps %d warnings", kept)
 	}
 	if count := run("select @@warning_count from t limit 1").Wire.Rows[0][0].ToString(); count != "2500" {
@@ -251,19 +251,18 @@ func TestASnapshotThatStartsOverOnTheOwnerInheritsReadOnly(t *testing.T) {
 	run("commit", "insert into t values (1)")
 }
 
-// A node of release 0.3.0 sends and looks for the name of a global lock as it was spelled.
 func TestAGlobalLockTravelsAsItWasSpelled(t *testing.T) {
 	_, owner, _ := sqltest.NewForwardingEngine(t, simstore.NewMemory())
 	s := rootSession(t, owner)
 	run := runnerOn(t, s)
 	run("do get_lock('Job', 0)")
-	state := s.Handle(&forward.Request{Op: forward.Ping}, nil).State
+	state := s.Local().Export()
 	if !slices.Equal(state.GlobalLocks, []string{"Job"}) {
 		t.Errorf("it sends %q", state.GlobalLocks)
 	}
 	other := rootSession(t, owner)
 	state.Flags &^= forward.KeepsGlobalLocks
-	other.Handle(&forward.Request{Op: forward.Adopt, State: &state}, nil)
+	other.Local().Adopt(&state)
 	if got := firstRow(runnerOn(t, other)("select release_lock('JOB')")); got != "1" {
 		t.Errorf("a session that was sent the lock released %s", got)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/varvedb/varve/internal/sql/session"
 )
 
 func TestAGuardWaitsOnlyIfSomeStateWouldAnswerOtherwise(t *testing.T) {
@@ -49,9 +51,14 @@ func TestAHeldReplyWaitsOnlyWhenItIsToLeave(t *testing.T) {
 			s := l.connect("use d", "update t set price = 6", "begin")
 			defer func(reply <-chan string) { <-reply }(l.start(l.connect("use d"), "update t set n = 1 where id = 1"))
 			began := time.Now()
-			s.OfferToHold()
-			got := replyTo(s, "select n from t where id = 1 for update")
-			if held, _ := s.Held(); got != "[[1]]" || !held || time.Since(began) > 0 {
+			st, args, _, _ := s.Parse("select n from t where id = 1 for update", false)
+			result, err := s.Serve(session.Order{Statement: st, Args: args, Followed: true})
+			if err != nil {
+				l.Fatal(err)
+			}
+			got := firstRow(result)
+			s.FinishStatement()
+			if held, _ := s.Held(); got != "1" || !held || time.Since(began) > 0 {
 				l.Fatalf("got %s after %v; held: %t", got, time.Since(began), held)
 			}
 			if next != "" {

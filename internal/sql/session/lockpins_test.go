@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/sql/run"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -23,13 +24,13 @@ func TestAKilledSessionGetsNoPermitThoughItsConnectionHasTheLock(t *testing.T) {
 	if got := replyTo(s, "select get_lock('leader', 60)"); got != "[[1]]" {
 		t.Fatal(got)
 	}
-	permit, err := s.Locks().Pin(t.Context())
+	permit, err := s.Local().Locks().Pin(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	permit.Close()
 	s.Kill()
-	if permit, err = s.Locks().Pin(t.Context()); err == nil {
+	if permit, err = s.Local().Locks().Pin(t.Context()); err == nil {
 		permit.Close()
 		t.Error("it may commit")
 	}
@@ -78,7 +79,7 @@ func TestAKilledSessionChangesNoAccountThoughItsConnectionHasTheLock(t *testing.
 }
 
 // sameNumber gives every node one number, as a node that restarts may happen to draw the number that it had.
-type sameNumber struct{ session.Roster }
+type sameNumber struct{ run.Roster }
 
 func (sameNumber) Number() uint32 { return 1 }
 

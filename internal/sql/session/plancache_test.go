@@ -42,7 +42,7 @@ func reply(s *session.Session, query string) string {
 		names = append(names, field.Name)
 	}
 	wire := result.Wire
-	return fmt.Sprint(names, wire.Rows, wire.RowsAffected, wire.InsertID, wire.Info, s.GetLastQueryInfo().LastInsertId.Load())
+	return fmt.Sprint(names, wire.Rows, wire.RowsAffected, wire.InsertID, wire.Info, s.Library().GetLastQueryInfo().LastInsertId.Load())
 }
 
 func TestPointStatementsArePlannedOnce(t *testing.T) {

@@ -156,9 +156,9 @@ func allOf(s *session.Session, st *parse.Statement, args []sqltypes.Value) (all 
 	} else {
 		all = fmt.Sprint(result.Wire.Fields, result.Wire.Rows, result.Wire.RowsAffected, result.Wire.InsertID, result.Wire.Info)
 	}
-	for _, warning := range s.Warnings() {
+	for _, warning := range s.Library().Warnings() {
 		all += fmt.Sprint(*warning)
 	}
-	info := s.GetLastQueryInfo()
+	info := s.Library().GetLastQueryInfo()
 	return fmt.Sprint(all, " ", info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load())
 }

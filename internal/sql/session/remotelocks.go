@@ -11,16 +11,16 @@ import (
 // on a database that may be anywhere. So the router parks their link while statements run on other nodes.
 
 // holdsLocks reports whether the other node has any lock of the session's.
-func (r *remoteSession) holdsLocks() bool {
+func (r *remote) holdsLocks() bool {
 	return r.flags.Has(forward.Locking | forward.KeepsGlobalLocks)
 }
 
 // takeFlags takes in a reply. From then on the session is killed if the link closes while it has locks.
-func (r *remoteSession) takeFlags(flags forward.Flags, s *Session) {
-	r.flags, r.globalLocks = flags, len(s.locks.Global())
+func (r *remote) takeFlags(flags forward.Flags) {
+	r.flags, r.globalLocks = flags, len(r.local.Locks().Global())
 	switch {
 	case r.holdsLocks() && r.stopKilling == nil:
-		r.stopKilling = r.link.AfterClose(s.Kill)
+		r.stopKilling = r.link.AfterClose(r.local.Kill)
 		r.link.KeepCurrent(true)
 	case !r.holdsLocks() && r.stopKilling != nil:
 		r.stopKilling()
@@ -29,7 +29,7 @@ func (r *remoteSession) takeFlags(flags forward.Flags, s *Session) {
 	}
 }
 
-func (r *remoteSession) close() {
+func (r *remote) close() {
 	if r.stopKilling != nil {
 		r.stopKilling()
 	}
@@ -37,7 +37,7 @@ func (r *remoteSession) close() {
 		r.stopWatching()
 		r.link.Close()
 	}
-	*r = remoteSession{}
+	*r = remote{local: r.local}
 }
 
 // leaveLink closes the link, or parks it if the other node has global locks.
@@ -55,25 +55,25 @@ func (r *router) leaveLink() {
 // releaseParkedLocks tells the node that has the global locks of any that a statement has released elsewhere.
 func (r *router) releaseParkedLocks() {
 	s := r.local
-	if r.parked.link == nil || r.parked.globalLocks == len(s.locks.Global()) {
+	if r.parked.link == nil || r.parked.globalLocks == len(s.Locks().Global()) {
 		return
 	}
-	reply, ok := r.tell(r.parked.link, forward.Adopt, s.locks.Global())
+	reply, ok := r.parked.tell(forward.Adopt, s.Locks().Global())
 	if !ok {
 		s.Kill()
 		return
 	}
-	r.parked.takeFlags(reply.State.Flags, s)
+	r.parked.takeFlags(reply.State.Flags)
 	if !r.parked.holdsLocks() {
 		r.parked.close()
 	}
 }
 
 // tell has a remote session drop its transaction, its current database, and all global locks but some.
-func (r *router) tell(link *forward.Link, op forward.Op, globalLocks []string) (reply forward.Reply, ok bool) {
+func (r *remote) tell(op forward.Op, globalLocks []string) (reply forward.Reply, ok bool) {
 	request := forward.Request{Op: op, State: &forward.State{}}
 	request.State.SetGlobalLocks(globalLocks)
-	reply, err := link.Run(r.local.process.Context(), &request, forward.Client{})
+	reply, err := r.link.Run(r.local.Process().Context(), &request, forward.Client{})
 	return reply, err == nil && reply.Err == nil
 }
 
@@ -82,13 +82,13 @@ const releaseLimit = 5 * time.Second
 
 // release returns once a remote session has no transaction and no lock, or its node has failed
 // to answer. Closing the link would release them too, but nothing says when that has happened.
-func (r *router) release(remote *remoteSession) {
-	if !remote.holdsLocks() && !remote.flags.Has(forward.Bound) {
+func (r *remote) release() {
+	if !r.holdsLocks() && !r.Bound() {
 		return
 	}
-	if remote.stopKilling != nil {
-		remote.stopKilling()
+	if r.stopKilling != nil {
+		r.stopKilling()
 	}
-	defer time.AfterFunc(releaseLimit, remote.link.Close).Stop()
-	r.tell(remote.link, forward.Release, nil)
+	defer time.AfterFunc(releaseLimit, r.link.Close).Stop()
+	r.tell(forward.Release, nil)
 }

@@ -3,15 +3,16 @@ package session
 import (
 	"context"
 	"errors"
-
-	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/feed"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/run"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -21,111 +22,129 @@ import (
 // brings back what the statement did to the session, so losing the other node
 // loses at most the open transaction.
 
-// router wraps a local session, which knows how to run a statement but not where, and sends each statement to the right node.
+// router chooses the Runner for each request.
 type router struct {
-	local  *Session
-	remote remoteSession
-	parked remoteSession // one that only keeps global locks: see remotelocks.go
+	local  *run.Local
+	remote remote
+	parked remote // one that only keeps global locks: see remotelocks.go
+	pin    *feed.Pin
 }
 
-// inRemoteTransaction reports whether the session's open transaction has used a database on another node.
-func (r *router) inRemoteTransaction() bool { return r.remote.flags.Has(forward.Bound) }
-
-// noteLocalChange has the session's state sent with the next request, unless that would replace the other node's transaction.
-func (r *router) noteLocalChange() {
-	r.remote.stale, r.remote.missedStatement = !r.inRemoteTransaction(), true
+// trail is where a request has been sent so far.
+type trail struct {
+	triedReplicaOf base.DatabaseID
+	followed       int  // how often Request.Follows has changed
+	allHeard       bool // see router.mayBeMistaken
 }
 
-// remoteSession is a session's counterpart on another node.
-type remoteSession struct {
-	link         *forward.Link // nil while statements run on this node
-	stopWatching func() bool
-	flags        forward.Flags // as of the last reply
-	// stale means that the session has changed here since then.
-	stale bool
-	// missedStatement means that the last statement did not reach it, so it lacks that one's warnings.
-	missedStatement bool
-	rowCount        int64 // its ROW_COUNT()
-
-	stopKilling func() bool // nil unless it has locks
-	globalLocks int         // how many of those the other node last heard of
-}
-
-// shouldRedial reports whether a partition has healed since the link was made, and nothing would be lost with it.
-func (r *remoteSession) shouldRedial() bool {
-	return !r.flags.Has(forward.Bound) && !r.holdsLocks() && r.link.Detoured()
+// owner returns the Runner that has the open transaction.
+func (r *router) owner() run.Runner {
+	if r.remote.Bound() {
+		return &r.remote
+	}
+	return r.local
 }
 
 // route runs a request wherever its database is.
-func (r *router) route(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
-	s := r.local
-	peers := s.engine.cluster.Peers
-	if peers == nil || s.process.Forwarded {
-		return s.runHere(ctx, req, stream)
+func (r *router) route(ctx context.Context, req *run.Request, t *trail, stream run.Stream) (result *Result, err error) {
+	if err := r.local.Enter(); err != nil && !r.owner().Bound() {
+		return nil, err
 	}
-	defer r.outlastSlack(s.tx.asked.At)
-	if r.remote.link != nil && r.runsLocally(req) {
-		bound, away := r.inRemoteTransaction(), s.tx.bare()
+	peers := r.local.Engine().Peers()
+	if peers == nil {
+		return r.local.Run(ctx, req, stream)
+	}
+	defer r.outlastSlack(r.local.SnapshotAsked())
+	if r.remote.link != nil && r.needsNoOwner(req.Statement) {
+		req.BoundElsewhere = r.remote.Bound()
 		r.noteLocalChange()
-		if result, err = s.runHere(ctx, req, stream); bound && sqlerr.EndsTransaction(err) {
-			return nil, r.loseLink(err, rerun.Facts{}) // the client takes its transaction for ended
-		} else if bound && !s.tx.mode.Open() { // with autocommit off, it seemed from here not to have begun
-			s.tx.resume(away)
+		if result, err = r.local.Run(ctx, req, stream); req.BoundElsewhere && sqlerr.EndsTransaction(err) {
+			err = r.remote.lose(err, rerun.Facts{}) // the client takes its transaction for ended
 		}
+		req.BoundElsewhere = false
 		return result, err
 	}
-	first := peers.Self()
-	if replica := r.aim(req); replica != "" {
-		first = replica
-	} else if r.remote.link != nil && (r.remote.flags.Has(forward.Bound|forward.Locking) || r.suitsLink(req)) {
-		first = r.remote.link.Peer()
+	r.remote.missedStatement = true // until it answers
+	for pursuit, again := peers.Pursue(r.firstNode(req, t)), true; again; again, err = pursuit.Next(ctx, err) {
+		var runner run.Runner
+		if runner, err = r.connect(ctx, pursuit.At, req); err != nil {
+			continue
+		} else if result, err = runner.Run(ctx, req, stream); err != nil {
+			err = r.follow(ctx, req, t, r.redirect(req, t, err))
+		}
 	}
-	err = peers.Chase(ctx, first, func(at rpc.ID) (err error) {
-		if at != peers.Self() && !r.mayLeaveLocks(req) {
-			return lockset.ErrHeld
-		}
-		if err = r.connect(ctx, at); err != nil {
-			return err
-		}
-		if at == peers.Self() {
-			result, err = s.runHere(ctx, req, stream)
-		} else {
-			result, err = r.runRemotely(ctx, req, stream)
-		}
-		return r.follow(ctx, req, r.redirect(req, err))
-	})
-	r.remote.missedStatement = !req.answered
-	if sqlerr.EndsTransaction(err) && s.tx.mode.Open() { // no node would have it
-		s.tx.abort()
+	if sqlerr.EndsTransaction(err) && r.local.Mode().Open() { // no node would have it
+		r.local.RollBack()
 		r.leaveLink()
 	}
 	r.releaseParkedLocks()
 	return result, err
 }
 
-// suitsLink reports whether a request should first be tried on the node that ran the last one.
-func (r *router) suitsLink(req *request) bool {
-	_, isCommand := r.local.admin.command(req)
-	return !isCommand && r.mayLeaveLocks(req)
+// needsNoOwner reports whether a statement can run here, though the last one went to another node. BEGIN
+// is the one that matters: it saves a transaction one of its round trips.
+func (r *router) needsNoOwner(st *parse.Statement) bool {
+	bound, locking := r.remote.Bound(), r.remote.flags.Has(forward.Locking)
+	switch {
+	case st.Is(parse.NeedsNoOwner):
+		return true
+	case st.Is(parse.Begins | parse.Chains): // either ends LOCK TABLES
+		return !bound && !locking && !st.Is(parse.TakesSnapshot)
+	case st.Is(parse.Ends | parse.ChoosesDatabase | parse.ShowsClientsNode | parse.SetsConstants):
+		return !bound
+	}
+	return (!bound || r.remote.missedStatement) && st.KeepsWarnings() // only this node knows of a statement that did not parse
+}
+
+// firstNode returns where to try a request first: at a replica, on the node that ran the last one, or here.
+func (r *router) firstNode(req *run.Request, t *trail) rpc.ID {
+	if replica := r.aim(req, t); replica != "" {
+		return replica
+	} else if r.remote.link != nil && (r.remote.flags.Has(forward.Bound|forward.Locking) || !r.local.CallsCommand(req) && r.mayLeaveLocks(req)) {
+		return r.remote.link.Peer()
+	}
+	return r.local.Engine().Peers().Self()
+}
+
+// connect returns the session's Runner on a node, and leaves any other link.
+func (r *router) connect(ctx context.Context, node rpc.ID, req *run.Request) (run.Runner, error) {
+	here := node == r.local.Engine().Peers().Self()
+	switch {
+	case !here && !r.mayLeaveLocks(req):
+		return nil, lockset.ErrHeld
+	case r.remote.link != nil && r.remote.link.Peer() == node && !r.remote.shouldRedial():
+		return &r.remote, nil
+	case r.remote.flags.Has(forward.Locking):
+		return nil, lockset.ErrHeld
+	case r.remote.link != nil:
+		r.leaveLink()
+	}
+	if here {
+		return r.local, nil
+	} else if r.parked.link != nil && r.parked.link.Peer() == node {
+		r.remote, r.parked = r.parked, r.remote
+	} else if err := r.remote.dial(ctx, node); err != nil {
+		return nil, err
+	}
+	r.remote.stale, r.remote.missedStatement = true, true
+	r.local.Variables().ExportAllNext()
+	return &r.remote, nil
 }
 
 // mayLeaveLocks reports whether the locks that this node keeps for the session let a request run on another.
 // The holder of a database's named lock may take no lock there, since each node looks for deadlocks only
 // among its own. It may write, as that node pins the locks that it is lent: see package lockset.
-func (r *router) mayLeaveLocks(req *request) bool {
-	s := r.local
-	if s.locks.HoldsTables() || !s.locks.KeepsOthers() {
-		return !s.locks.HoldsTables()
+func (r *router) mayLeaveLocks(req *run.Request) bool {
+	locks := r.local.Locks()
+	if locks.HoldsTables() || !locks.KeepsOthers() {
+		return !locks.HoldsTables()
 	}
-	st := s.prepared.named(req.Statement)
-	_, locksTables := st.AST.(*sqlparser.LockTables)
-	drop, _ := st.AST.(*parse.Drop)
-	switch {
+	switch st := r.local.Named(req.Statement); {
 	case req.Describe:
 		return true
-	case drop != nil && drop.Object == parse.DatabaseObject && s.locks.EndsWith(drop.Names[0].Database): // only this node knows to refuse it
+	case st.Is(parse.DropsDatabase) && locks.EndsWith(st.Object): // only this node knows to refuse it
 		return false
-	case locksTables, !st.Is(parse.StandsAlone) && st.Is(parse.UsesNamedLocks): // DDL only stores its calls
+	case st.Is(parse.LocksTables), !st.Is(parse.StandsAlone) && st.Is(parse.UsesNamedLocks): // DDL only stores its calls
 		return false
 	}
 	return true
@@ -133,21 +152,21 @@ func (r *router) mayLeaveLocks(req *request) bool {
 
 // follow notes which database a request is being sent after. One that needs the
 // rows of two would otherwise go back and forth between their owners.
-func (r *router) follow(ctx context.Context, req *request, err error) error {
+func (r *router) follow(ctx context.Context, req *run.Request, t *trail, err error) error {
 	const mostDatabases = 3 // the planner's first, the right one, and one more to be sure
 	elsewhere, ok := errors.AsType[*base.Elsewhere](err)
-	if ok { // it is new to the next node, even if that is this one again, unless a planned move has cut it short
-		req.admitted, req.spared = false, req.spared || elsewhere.JustLeft
+	if ok {
+		req.Moved(elsewhere)
 	}
 	if !ok || elsewhere.DB == req.Follows {
 		return err
 	}
-	req.followed++
-	if req.followed > mostDatabases {
-		if !r.mayBeMistaken(ctx, req, req.Follows, elsewhere.DB) {
-			return errTwoDatabases
+	t.followed++
+	if t.followed > mostDatabases {
+		if !r.mayBeMistaken(ctx, t, req.Follows, elsewhere.DB) {
+			return run.ErrTwoDatabases
 		}
-		req.followed = 0
+		t.followed = 0
 	}
 	req.Follows = elsewhere.DB
 	return err
@@ -155,81 +174,32 @@ func (r *router) follow(ctx context.Context, req *request, err error) error {
 
 // mayBeMistaken reports whether a request may have been sent after two databases only because some node took one for the other.
 // If a name has passed between them, its hops prove nothing unless every node was known to have heard of that before they began.
-func (r *router) mayBeMistaken(ctx context.Context, req *request, a, b base.DatabaseID) bool {
-	cache := r.local.engine.system
+func (r *router) mayBeMistaken(ctx context.Context, t *trail, a, b base.DatabaseID) bool {
+	cache := r.local.Engine().System()
 	cache.Refresh(ctx) // if this fails, the last names are the best that there are
-	names, heardBefore := cache.Last(), req.allHeard
+	names, heardBefore := cache.Last(), t.allHeard
 	until, passed := names.PassedBetween(a, b)
-	req.allHeard = until < base.TimestampOf(cache.Now())
-	return names.IsNameless(a) || names.IsNameless(b) || passed && !(heardBefore && req.allHeard)
+	t.allHeard = until < base.TimestampOf(cache.Now())
+	return names.IsNameless(a) || names.IsNameless(b) || passed && !(heardBefore && t.allHeard)
 }
 
-// runsLocally reports whether a request needs no other node. BEGIN is the one that
-// matters: it saves a transaction one of its round trips.
-func (r *router) runsLocally(req *request) bool {
-	bound := r.remote.flags.Has(forward.Bound)
-	switch ast := req.Statement.AST.(type) {
-	case *sqlparser.Kill, *parse.SetReadOnly:
-		return true
-	case *parse.Begin:
-		return !bound && !ast.Snapshot && !r.remote.flags.Has(forward.Locking) // it ends LOCK TABLES
-	case *parse.End:
-		return !bound && !(ast.Chain && r.remote.flags.Has(forward.Locking)) // likewise
-	case *sqlparser.Use:
-		return !bound
+// outlastSlack ends a statement that has asked for a snapshot of no database: see run.SnapshotSlack. It takes the time of the one before.
+func (r *router) outlastSlack(before time.Time) {
+	if at := r.local.SnapshotAsked(); !at.IsZero() && !at.Equal(before) {
+		time.Sleep(max(time.Until(at.Add(run.SnapshotSlack)), 1))
 	}
-	if showsClientsNode(req.Statement) || setsOnlyConstants(req.Statement) {
-		return !bound
-	}
-	return (!bound || r.remote.missedStatement) && req.Statement.KeepsWarnings() // only this node knows of a statement that did not parse
 }
 
-func (r *router) connect(ctx context.Context, node rpc.ID) error {
-	s := r.local
-	peers := s.engine.cluster.Peers
-	if r.remote.link != nil && r.remote.link.Peer() == node && !r.remote.shouldRedial() {
-		return nil
-	}
-	if r.remote.flags.Has(forward.Locking) {
-		return lockset.ErrHeld
-	}
-	r.leaveLink()
-	if node == peers.Self() {
-		return nil
-	}
-	if r.parked.link != nil && r.parked.link.Peer() == node {
-		r.remote, r.parked = r.parked, remoteSession{}
-		r.remote.stale = true
-		s.vars.ExportAllNext()
-		return nil
-	}
-	link, err := forward.Dial(ctx, peers, node, r.identity())
-	if err == nil {
-		r.remote = remoteSession{link: link, stale: true, stopWatching: context.AfterFunc(s.process.Context(), link.Close)}
-		s.vars.ExportAllNext()
-	}
-	return err
+// noteLocalChange has the session's state sent with the next request, unless that would replace the other node's transaction.
+func (r *router) noteLocalChange() {
+	r.remote.stale, r.remote.missedStatement = !r.remote.Bound(), true
 }
 
-func (r *router) identity() forward.Identity {
-	s := r.local
-	return forward.Identity{Client: s.process.Client, Account: s.Principal().Identity(), Connection: s.process.ID, Address: s.process.Address}
-}
-
-// killElsewhere sends a KILL to the node that its victim is connected to.
-func (r *router) killElsewhere(ctx context.Context, node rpc.ID, st *parse.Statement) error {
-	identity := r.identity()
-	identity.Connection = r.local.engine.NewConnectionID() // this session may have a link to that node already
-	link, err := forward.Dial(ctx, r.local.engine.cluster.Peers, node, identity)
-	var reply forward.Reply
-	if err == nil {
-		defer link.Close()
-		reply, err = link.Run(ctx, &forward.Request{Statement: st}, forward.Client{})
+// rollBack ends the transaction, wherever it is.
+func (r *router) rollBack() {
+	if r.remote.Bound() {
+		r.remote.drop()
 	}
-	if err != nil {
-		return sqlerr.NoSuchConnection.New("That thread is on node %s, which does not answer: %v", node.Address(), err)
-	} else if reply.Err != nil {
-		return reply.Err
-	}
-	return nil
+	r.local.RollBack()
+	r.noteLocalChange()
 }

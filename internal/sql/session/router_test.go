@@ -7,15 +7,11 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/planner"
-	"github.com/varvedb/varve/internal/sql/txnmode"
-	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // If the owner is lost under such a statement, the client must not be told that its transaction was not committed.
 func TestForwardedStatementsThatMayCommitImplicitly(t *testing.T) {
-	local := &Session{tx: &txnManager{transaction: transaction{mode: txnmode.Explicit}}, core: core{vars: &variable.Set{}}, prepared: &preparedStatements{}}
-	r := router{local: local, remote: remoteSession{flags: forward.Bound | forward.Wrote}}
+	r := remote{flags: forward.Bound | forward.Wrote}
 	for text, want := range map[string]bool{
 		"analyze table t": true, "optimize table t": true, "flush tables": true, "drop table t": true, "set autocommit = 1": true,
 		"drop temporary table t": false, "insert into t values (1)": false,
@@ -24,7 +20,7 @@ func TestForwardedStatementsThatMayCommitImplicitly(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := r.mayCommit(&request{Input: planner.Input{Statement: st}}); got != want {
+		if got := r.mayCommit(st, false); got != want {
 			t.Errorf("%s: got %v", text, got)
 		}
 	}

@@ -46,8 +46,8 @@ func outcome(t *testing.T, s *session.Session, query string) string {
 		}
 		return sqlerr.Translate(err).Error()
 	}
-	text := fmt.Sprintf("%q %v", result.Wire.Rows, []any{result.Wire.RowsAffected, result.Wire.InsertID, result.Wire.Info, s.GetLastQueryInfo().LastInsertId.Load()})
-	for _, warning := range s.Warnings() {
+	text := fmt.Sprintf("%q %v", result.Wire.Rows, []any{result.Wire.RowsAffected, result.Wire.InsertID, result.Wire.Info, s.Library().GetLastQueryInfo().LastInsertId.Load()})
+	for _, warning := range s.Library().Warnings() {
 		text += fmt.Sprint("\n", *warning)
 	}
 	return text

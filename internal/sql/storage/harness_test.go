@@ -43,7 +43,7 @@ func (f *fixture) connect() *client { return f.connectWith(session.Conn{}) }
 func (f *fixture) connectWith(conn session.Conn) *client {
 	c := &client{f.t, f.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, conn)}
 	f.t.Cleanup(c.Close)
-	c.SetCurrentDatabase("d")
+	c.Library().SetCurrentDatabase("d")
 	return c
 }
 
@@ -54,7 +54,7 @@ func (f *fixture) database() *storage.Database { return f.databaseNamed("d") }
 func (f *fixture) databaseNamed(name string) *storage.Database {
 	f.t.Helper()
 	f.exec("use d")
-	d, err := f.engine.Open(sql.NewContext(f.t.Context(), sql.WithSession(f.Session)), name)
+	d, err := f.engine.Open(sql.NewContext(f.t.Context(), sql.WithSession(f.Library())), name)
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -11,7 +11,7 @@ import (
 
 // unlock leaves the client's transaction as one that has skipped the queue of a crowded row.
 func (c *client) unlock(d *storage.Database) {
-	tx, err := c.Txn(nil, d)
+	tx, err := c.Library().(storage.Session).Txn(nil, d)
 	if err != nil {
 		c.t.Fatal(err)
 	}

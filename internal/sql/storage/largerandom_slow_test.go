@@ -152,7 +152,7 @@ func (h *history) replaceNode() {
 	})
 	h.engine, h.lifecycle, h.open = engine, manager, nil
 	h.client = h.connect()
-	h.SetCurrentDatabase("")
+	h.Library().SetCurrentDatabase("")
 	h.stop = func() {
 		manager.Close()
 		for _, tx := range h.open {

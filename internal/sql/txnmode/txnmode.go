@@ -1,5 +1,5 @@
 // Package txnmode is the state machine of a session's transaction: the modes that it can be in, the
-// events that can reach it, and one table of what follows. It does no I/O. Package session performs the actions.
+// events that can reach it, and one table of what follows. It does no I/O. Packages run and conn perform the actions.
 //
 // Invariants:
 //   - From Lost, only a ROLLBACK, a BEGIN or a COMMIT leads anywhere else, and that COMMIT fails.

@@ -30,7 +30,7 @@ func (c *client) encodeName(name string) string {
 	if variable.IsASCII(name) {
 		return name
 	}
-	set := c.session.Load().GetCharacterSetResults()
+	set := c.session.Load().Library().GetCharacterSetResults()
 	if set == sql.CharacterSet_Unspecified || set.MaxLength() > 1 {
 		return name
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// The session decides which replies are held, and what becomes of them: see session/held.go. Here they wait in the output.
+// The session decides which replies are held, and what becomes of them: see conn/held.go. Here they wait in the output.
 
 // maxHeldBytes bounds the output, but for one reply's column definitions.
 const maxHeldBytes = 64 << 10

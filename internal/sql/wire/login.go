@@ -77,7 +77,7 @@ func (c *client) logIn() error {
 	}
 	// The global value may have changed since the greeting. Some drivers believe that, and send no SET if it suits them.
 	if s.Autocommit() != autocommit {
-		if err := s.SetSessionVariable(nil, "autocommit", autocommit); err != nil {
+		if err := s.Library().SetSessionVariable(nil, "autocommit", autocommit); err != nil {
 			return sqlerr.Translate(err)
 		}
 	}

@@ -69,7 +69,7 @@ func TestNestingEndsAtMostItsStatement(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		s := r.engine.NewSession(sql.Client{User: "u", Address: "%"}, session.Conn{})
-		s.SetCurrentDatabase("d")
+		s.Library().SetCurrentDatabase("d")
 		ended := make(chan error, 1)
 		go func() {
 			_, err := s.Query(query)
@@ -107,7 +107,7 @@ func TestNestingIsPlannedOrRefused(t *testing.T) {
 	for _, query := range all {
 		for _, explain := range []string{"explain ", "explain format=tree "} {
 			s := r.engine.NewSession(sql.Client{User: "u", Address: "%"}, session.Conn{})
-			s.SetCurrentDatabase("d")
+			s.Library().SetCurrentDatabase("d")
 			ended := make(chan error, 1)
 			go func() {
 				_, err := s.Query(explain + query)
@@ -131,7 +131,7 @@ func TestComparisonsWithSubqueriesCountAsNestedQueries(t *testing.T) {
 	r, _, _ := withTenant(t, wire.Config{})
 	s := r.engine.NewSession(sql.Client{User: "u", Address: "%"}, session.Conn{})
 	defer s.Close()
-	s.SetCurrentDatabase("d")
+	s.Library().SetCurrentDatabase("d")
 	for _, pattern := range []string{"(#) not in (select v from t)", "(#) > all (select v from t)", "(select v, id from t limit 1) = (#, 1)"} {
 		for depth, refused := range map[int]bool{60: false, 70: true} {
 			_, err := s.Query("select " + nest(pattern, "1", depth))

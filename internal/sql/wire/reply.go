@@ -7,7 +7,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/session"
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // form is how a command wants a statement answered.
@@ -40,10 +39,7 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) er
 	}
 	pipelined := c.statementFollows()
 	c.sentAhead = pipelined || c.sentAhead && c.status&mysql.ServerInTransaction != 0
-	if (as.more || pipelined) && r.cursor == 0 {
-		s.OfferToHold()
-	}
-	result, err := s.Execute(st, args, r.stream)
+	result, err := s.Serve(session.Order{Statement: st, Args: args, Stream: r.stream, Followed: (as.more || pipelined) && r.cursor == 0})
 	c.toldOfLoss = err != nil && s.TakePresumedLoss()
 	err = c.endFile(err)
 	c.updateStatus()
@@ -111,12 +107,9 @@ func (c *client) sendBatch(batch *sqltypes.Result) error {
 // sendResult sends what a statement returned, after any batches.
 func (c *client) sendResult(result *session.Result, warnings uint16) error {
 	r := &c.reply
-	switch {
-	case len(result.Wire.Fields) == 0:
+	if len(result.Wire.Fields) == 0 {
 		c.sendOK(&result.Wire, warnings)
 		return nil
-	case len(result.EarlierWire) > 0 && !r.ofCall: // an older node has run it
-		return sqlerr.SeveralResults.New("The procedure has run, but this client cannot take its result sets, as it lacks CLIENT_MULTI_RESULTS")
 	}
 	for i := range result.EarlierWire {
 		if err := c.endSet(&result.EarlierWire[i], warnings); err != nil {

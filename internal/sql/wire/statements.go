@@ -10,6 +10,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/run"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -112,8 +113,8 @@ func (c *client) prepare(text []byte) error {
 
 // describe parses a statement, finds the types of its columns and placeholders, and makes room to keep it.
 func (c *client) describe(text string) (_ *parse.Statement, described session.Description, _ error) {
-	if len(c.statements.byID) >= session.MaxPrepared {
-		return nil, described, sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", session.MaxPrepared)
+	if len(c.statements.byID) >= run.MaxPrepared {
+		return nil, described, sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", run.MaxPrepared)
 	}
 	s := c.session.Load()
 	st, err := s.Prepare(text)

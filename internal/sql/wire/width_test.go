@@ -40,7 +40,7 @@ func TestWideStatementsTakeBoundedMemory(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		s := r.engine.NewSession(sql.Client{User: "u", Address: "%"}, session.Conn{})
-		s.SetCurrentDatabase("d")
+		s.Library().SetCurrentDatabase("d")
 		_, err := s.Query(c.query)
 		s.Close()
 		runtime.ReadMemStats(&after)
@@ -119,7 +119,7 @@ func TestManyForeignKeysTakeBoundedMemory(t *testing.T) {
 func TestAWideDefinitionCanBeKilled(t *testing.T) {
 	r, _, _ := withTenant(t, wire.Config{})
 	s := r.engine.NewSession(sql.Client{User: "u", Address: "%"}, session.Conn{})
-	s.SetCurrentDatabase("d")
+	s.Library().SetCurrentDatabase("d")
 	ended := make(chan error, 1)
 	go func() {
 		table := strings.Repeat("T", 50)
