@@ -88,7 +88,7 @@ func (a *archiver) awaitWork() bool {
 			if due == nil {
 				due = time.After(a.opts.MergeEvery)
 			}
-			if u := a.writer.Unmerged(); u.Bytes() >= mergeBytes {
+			if u := a.writer.Unmerged(); u.Bytes() >= mergeBytes || u.FreesLogStores {
 				return true
 			} else if u.CaughtUp && time.Since(a.caughtUp) >= catchUpEvery { // a successor would doubt their dates
 				a.caughtUp = time.Now()

@@ -57,10 +57,14 @@ type situation struct {
 	// ownListed means that the manifest still lists a stay in the database's own log,
 	// so that it cannot begin another.
 	ownListed bool
+	// quick means that the node has log stores that it can use.
+	quick bool
 
 	// The rest is about the shared log that it is in, if any.
 	shared, lost, retired bool
 	stuck                 bool // it holds that log's floor down
+	private               bool // that log is for this database alone
+	misplaced             bool // it is not in the stores that the node uses now, perhaps because they have failed
 }
 
 type move int
@@ -69,12 +73,17 @@ const (
 	stayPut move = iota
 	moveToOwn
 	moveToShared // the node's current one
-	mergeSoon    // to drop the stay that keeps it from its own log
+	moveToPrivate
+	mergeSoon // to drop the stay that keeps it from its own log
 )
 
 func (s situation) decide() move {
 	wantsShared := s.choice == LogShared || s.choice == LogAuto && s.fits
 	switch {
+	case s.quick:
+		return s.decideInLogStores(wantsShared)
+	case s.misplaced || s.private:
+		return s.decideToLeave()
 	case !s.shared:
 		if wantsShared && !s.backingOff && (!s.alone || s.choice == LogShared) {
 			return moveToShared
@@ -93,4 +102,29 @@ func (s situation) decide() move {
 		return moveToShared
 	}
 	return stayPut
+}
+
+// decideInLogStores has a private log stand for the database's own, which is always in the main store.
+func (s situation) decideInLogStores(wantsShared bool) move {
+	sound := s.shared && !s.lost && !s.misplaced
+	if sound && !s.private && wantsShared && (!s.retired || s.stuck) {
+		return stayPut
+	}
+	if wantsShared && !s.backingOff && !s.stuck && (!s.alone || s.choice == LogShared) {
+		return moveToShared
+	} else if sound && s.private {
+		return stayPut
+	}
+	return moveToPrivate
+}
+
+// decideToLeave gets a database out of a log that it was in for the sake of log stores.
+func (s situation) decideToLeave() move {
+	switch {
+	case !s.ownListed:
+		return moveToOwn
+	case s.misplaced || s.lost: // a merge cannot drop the earlier stay before some log has made its last records durable
+		return moveToPrivate
+	}
+	return mergeSoon
 }

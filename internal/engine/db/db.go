@@ -156,7 +156,7 @@ func (d *DB) Confirm(ctx context.Context, seq base.Seq) error {
 func (d *DB) SetPace(pace wal.Pace) {
 	d.writer.SetPace(cmp.Or(pace, d.opts.Pace))
 	own := pace != wal.Pace{}
-	if d.mover.ownPace.Swap(own) != own {
+	if d.mover.ownPace.Swap(own) != own || own {
 		d.mover.news.notify()
 	}
 }
@@ -239,6 +239,8 @@ type Stats struct {
 	// the segments that such logs have sent since it was opened.
 	SharedLog      bool
 	SharedSegments float64
+	PrivateLog     bool  // that log has no other member
+	QuickLog       bool  // that log is in log stores
 	SharedBytes    int64 // its share of the bytes of those segments
 	Warm           bool  // what the heat map names has been loaded
 	WarmedBytes    int64 // of it, so far
@@ -252,7 +254,8 @@ func (d *DB) Stats() Stats {
 		Durable: d.writer.Durable(), MemtableBytes: d.room.used.Load(),
 		Throttled: time.Duration(d.room.throttled.Load()), Leased: d.writer.Leased(), Warm: d.warmer.warm.Load(),
 		WarmedBytes: d.warmer.loadedBytes.Load(), SharedLog: d.writer.Stay().Shared(), SharedSegments: d.writer.Usage().SharedSegments,
-		Lead: d.writer.Lead(), DatedAhead: d.writer.Usage().DatedAhead, SharedBytes: d.writer.Usage().SharedBytes,
+		Lead: d.writer.Lead(), DatedAhead: d.writer.Usage().DatedAhead, SharedBytes: d.writer.Usage().SharedBytes, QuickLog: d.writer.Quick(),
+		PrivateLog: d.mover.private.Load(),
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

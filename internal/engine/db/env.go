@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // EnvConfig is what all of a node's databases share. Store and Cache are required.
@@ -46,7 +47,7 @@ type EnvConfig struct {
 	// Journal: journal/shared-log.md.
 	Sharing *sharedlog.Config
 	// LogStores says where quick logs are kept. If it is nil, no quick log can be started or read. Otherwise the Env must be closed.
-	LogStores wal.LogStores
+	LogStores *logstore.Pool
 	// OpenStore opens the other stores that backups and recoveries name. If it is nil, none can be used.
 	OpenStore backup.Opener
 	// DueBackups, unless it is nil, returns the manifest.BackupPin.For of each backup that should follow a database. It must not wait.
@@ -58,7 +59,7 @@ type Env struct {
 	EnvConfig
 	Stores *backup.Stores
 
-	pool       *sharedlog.Pool // nil without Sharing
+	pool       *sharedlog.Pool // nil without Sharing or LogStores
 	sharedLogs *sharedlog.Reader
 	witness    *wal.Witness
 	// vouchingEnds has a clock.Instant for each log in which an operator has given up several segments, by its prefix.
@@ -102,12 +103,12 @@ func NewEnv(cfg EnvConfig) *Env {
 	e.unstepped.read(e.Clock)
 	e.witness = new(wal.Witness)
 	e.Stores = backup.NewStores(cfg.OpenStore, cfg.Cache, cfg.Clock)
-	e.sharedLogs = sharedlog.NewReader(cfg.Store, cfg.Clock, e.witness)
+	e.sharedLogs = sharedlog.NewReader(cfg.Store, cfg.LogStores, cfg.Clock, e.witness)
 	e.checkpointRoom, e.replayTurn = &budget{clock: e.Clock, capacity: e.checkpointBytes()}, make(chan struct{}, 1)
 	e.foldRoom = &budget{clock: e.Clock, capacity: e.foldBytes()}
 	e.viewProgress.Store(new(make(chan struct{})))
-	if cfg.Sharing != nil {
-		e.pool = sharedlog.NewPool(*cfg.Sharing, cfg.Store, cfg.Clock, e.witness, cfg.Owner, cfg.Logger)
+	if cfg.Sharing != nil || cfg.LogStores != nil {
+		e.pool = sharedlog.NewPool(*cmp.Or(cfg.Sharing, new(sharedlog.Config)), cfg.Store, cfg.LogStores, cfg.Clock, e.witness, cfg.Owner, cfg.Logger)
 	}
 	return e
 }

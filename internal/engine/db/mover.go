@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // movePause is how long a failed move is left before it is tried again.
@@ -27,6 +28,7 @@ type mover struct {
 	news     signal          // something that bears on the choice has changed
 	choice   atomic.Int32
 	ownPace  atomic.Bool
+	private  atomic.Bool // for Stats
 	done     chan struct{}
 
 	// These belong to run.
@@ -61,7 +63,12 @@ func (m *mover) run() {
 	defer m.booking.Cancel()
 	// A database that was busy before it was opened here has a moment to show it.
 	var news signal
-	for recheck := time.After(weighInterval); ; news = m.news {
+	recheck := time.After(weighInterval)
+	stores, relocated := m.pool.Stores()
+	if len(stores) > 0 { // meanwhile every commit would wait for the main store
+		recheck = time.After(0)
+	}
+	for ; ; news = m.news {
 		var lost, retired <-chan struct{}
 		if m.membership != nil {
 			lost = m.membership.Lost
@@ -74,15 +81,20 @@ func (m *mover) run() {
 		case <-recheck:
 		case <-lost:
 		case <-retired:
+		case <-relocated:
 		case <-m.writer.Stopped():
 			return
 		}
-		s := m.observe()
+		stores, relocated = m.pool.Stores()
+		s := m.observe(stores)
 		recheck = nil
 		if !m.act(s) {
 			return
 		}
 		m.useNewFormats(m.membership) // the upgrade may have been finalised since it joined
+		if in := m.membership; in != nil && in.Private {
+			in.SetPace(m.writer.Pace())
+		}
 		// These pass with time alone.
 		if m.env.Clock.Now() < m.outUntil || !sharedlog.Light(m.scales.weight) || s.backingOff || s.retired {
 			recheck = time.After(weighInterval)
@@ -103,17 +115,18 @@ func (m *mover) fits() bool {
 	return now >= m.outUntil && !m.ownPace.Load()
 }
 
-func (m *mover) observe() situation {
+func (m *mover) observe(stores logstore.Set) situation {
 	s := situation{
 		choice: LogChoice(m.choice.Load()), fits: m.fits(),
-		alone: m.env.tenants.Load() < int64(m.pool.MinDatabases), backingOff: m.pool.BackingOff(),
+		alone: m.env.tenants.Load() < int64(m.pool.MinDatabases), backingOff: m.pool.BackingOff(), quick: len(stores) > 0,
 		ownListed: m.chain.Current().Find(m.epoch, wal.Stay{}) != nil,
 	}
-	if !m.mayWrite(clusterversion.SharedLog) {
+	if m.env.Sharing == nil || !m.mayWrite(clusterversion.SharedLog) {
 		s.choice = LogOwn
 	}
 	if in := m.membership; in != nil {
 		s.shared, s.lost, s.retired, s.stuck = true, isClosed(in.Lost), isClosed(in.Retired), in.Wait() > m.pool.StuckAfter
+		s.private, s.misplaced = in.Private, !in.Stores.Equal(stores)
 	}
 	return s
 }
@@ -132,7 +145,9 @@ func (m *mover) act(s situation) bool {
 	var err error
 	switch s.decide() {
 	case moveToShared:
-		err = m.join()
+		err = m.join(m.pool.Join(m.writer.Context(), m.log.Lineage.DB))
+	case moveToPrivate:
+		err = m.join(m.pool.JoinPrivate(m.writer.Context(), m.log.Lineage.DB, m.opts.Window, m.opts.Lease, m.writer.Pace()))
 	case moveToOwn:
 		err = m.leave()
 	case mergeSoon:
@@ -146,15 +161,14 @@ func (m *mover) act(s situation) bool {
 	return clock.Sleep(m.writer.Context(), movePause) == nil
 }
 
-// join moves to the node's current shared log.
-func (m *mover) join() error {
-	membership, err := m.pool.Join(m.writer.Context(), m.log.Lineage.DB)
+// join moves to the log in which the pool has reserved a seat, unless that has failed.
+func (m *mover) join(membership *sharedlog.Membership, err error) error {
 	if err != nil {
 		return err
 	}
 	// There is no way back from a stalled log, which alone can make the old stay's last records durable.
 	// A database that had to leave tries the log first, since a stall may be what drove it out.
-	if m.membership == nil && m.outUntil != 0 && !membership.Probe(m.writer.Context()) {
+	if m.membership == nil && m.outUntil != 0 && !membership.Private && !membership.Probe(m.writer.Context()) {
 		membership.Vacate()
 		m.outUntil = m.env.Clock.Now().Add(stayOutFor)
 		return nil
@@ -169,6 +183,7 @@ func (m *mover) join() error {
 		return err
 	}
 	m.membership = membership
+	m.private.Store(membership.Private)
 	m.logger.Debug("moved to a shared log", "log", m.writer.Stay().Log)
 	return nil
 }
@@ -191,6 +206,7 @@ func (m *mover) leave() error {
 		return err
 	}
 	m.membership = nil
+	m.private.Store(false)
 	m.logger.Debug("moved to its own log")
 	return nil
 }

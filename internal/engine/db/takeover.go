@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -25,6 +26,9 @@ const driftMarginDivisor = 10
 
 // rivalInterval is how often a takeover looks for a later claim. Most are over before the first look.
 const rivalInterval = 4 * time.Second
+
+// logStoresPause separates the tries at ending a quick log.
+const logStoresPause = time.Second
 
 // takeover is what a successor does between winning its claim and serving.
 type takeover struct {
@@ -236,7 +240,7 @@ func (t takeover) endSharedLogs(ctx context.Context) (map[wal.Stay]sharedlog.Tai
 	for i, e := range t.claim.Epochs {
 		if e.Stay.Shared() {
 			group.Go(func() (err error) {
-				tails[i], err = t.env.sharedLogs.End(ctx, t.lasting, t.claim.DB, e.Stay)
+				tails[i], err = t.endSharedLog(ctx, e.Stay)
 				return err
 			})
 		}
@@ -247,4 +251,25 @@ func (t takeover) endSharedLogs(ctx context.Context) (map[wal.Stay]sharedlog.Tai
 		byStay[e.Stay] = tails[i]
 	}
 	return byStay, err
+}
+
+// endSharedLog waits for the stores of a quick log, and says for which. Commits that were acknowledged may be nowhere else.
+func (t takeover) endSharedLog(ctx context.Context, stay wal.Stay) (sharedlog.Tail, error) {
+	var waitingFor error
+	for {
+		tail, err := t.env.sharedLogs.End(ctx, t.lasting, t.claim.DB, stay)
+		if errors.Is(err, wal.ErrLogStores) && t.env.LogStores != nil {
+			if waitingFor == nil {
+				t.env.Logger.Warn("the database cannot be opened until two of its log stores answer", "db", t.claim.DB, "err", err)
+			}
+			waitingFor = err
+			if err = clock.Sleep(ctx, logStoresPause); err == nil {
+				continue
+			}
+		}
+		if err != nil && waitingFor != nil && ctx.Err() != nil {
+			err = fmt.Errorf("%w: %w", context.Cause(ctx), waitingFor)
+		}
+		return tail, err
+	}
 }

@@ -11,7 +11,8 @@
 // and those of a log that several databases share:
 //
 //	shared/LOG/manifest/COUNTDOWN
-//	shared/LOG/slot/SLOT
+//	shared/LOG/slot/SLOT             in the log stores, if it is a quick log
+//	shared/LOG/tail/SLOT             the end of a quick log, in the main store
 //	shared/index/LOG                 exists while the log may have segments
 //
 // Numbers are fixed-width hex, so names sort as the numbers do. Stores throttle

@@ -27,6 +27,14 @@ func LogIndexEntry(log base.DatabaseID) string { return LogIndex + log.String() 
 // LogDigest names the copy of an ended shared log's parts.
 func LogDigest(log base.DatabaseID) string { return sharedLogPrefix(log) + "digest" }
 
+// LogTailPrefix is the prefix of a quick log's tails. Successors that find different ends each write one.
+func LogTailPrefix(log base.DatabaseID) string { return sharedLogPrefix(log) + "tail/" }
+
+// LogTail names the main store's copy of a quick log's parts, from its floor to the given slot.
+func LogTail(log base.DatabaseID, last base.Slot) string {
+	return fmt.Sprintf("%s%016x", LogTailPrefix(log), last)
+}
+
 // LogManifestPrefix is the prefix of all of a shared log's manifests.
 func LogManifestPrefix(log base.DatabaseID) string { return sharedLogPrefix(log) + "manifest/" }
 
@@ -41,7 +49,7 @@ func ParseLogManifest(log base.DatabaseID, name string) (number uint64, ok bool)
 	return ^countdown, err == nil && name == LogManifest(log, ^countdown)
 }
 
-// ParseSharedLog returns the shared log that a slot, a manifest, a digest or an index entry belongs to.
+// ParseSharedLog returns the shared log that a slot, a manifest, a digest, a tail or an index entry belongs to.
 func ParseSharedLog(name string) (log base.DatabaseID, ok bool) {
 	rest, ok := strings.CutPrefix(name, LogIndex)
 	if !ok {

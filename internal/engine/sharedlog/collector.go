@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // concurrentLogs is how many logs a pass examines at once. It may hold the unarchived parts of each in memory.
@@ -25,7 +26,9 @@ const concurrentLogs = 4
 // may run at once. Its times of day are only hints: wrong ones cost time or requests, but no data.
 type Collector struct {
 	Store *objstore.Client
-	Clock clock.Clock
+	// LogStores may be nil if there has never been a quick log.
+	LogStores *logstore.Pool
+	Clock     clock.Clock
 	// Grace is how long an open log must go without a manifest before it can be taken
 	// for abandoned, and how long segments outlive the manifest that declares them dead.
 	Grace time.Duration
@@ -54,7 +57,7 @@ func (c Collector) Pass(ctx context.Context) (Report, error) {
 	examinations.SetLimit(concurrentLogs)
 	examine := func(id base.DatabaseID) error {
 		r := Report{Held: make(map[base.DatabaseID]bool)}
-		err := c.examine(ctx, log{id: id, store: store, clock: c.Clock}, nil, &r)
+		err := c.examine(ctx, log{id: id, store: store, logStores: c.LogStores, clock: c.Clock}, nil, &r)
 		mu.Lock()
 		defer mu.Unlock()
 		total.Objects += r.Objects
@@ -96,18 +99,50 @@ func (c Collector) examine(ctx context.Context, l log, m *Manifest, r *Report) e
 	if err := clock.Sleep(ctx, max(0, c.Grace-age)); err != nil {
 		return err
 	}
-	deleted, err := l.slots().SweepShared(ctx)
-	r.Objects += int64(deleted)
-	if err == nil && m.Digest != nil { // at every pass, since it too may land late
-		err = l.store.Delete(ctx, []string{layout.LogDigest(l.id)})
-	}
+	clean, err := c.sweep(ctx, l, m, r)
 	if c.Watched != nil {
 		age = min(age, c.Watched(l.id))
 	}
-	if err != nil || age < c.Linger || deleted > 0 {
+	if err != nil || age < c.Linger || !clean {
 		return err
 	}
 	return l.store.Delete(ctx, []string{layout.LogIndexEntry(l.id)})
+}
+
+// sweep deletes what is left of a collected log, and reports whether there was nothing.
+func (c Collector) sweep(ctx context.Context, l log, m *Manifest, r *Report) (clean bool, _ error) {
+	slots, mine, err := l.slotsToDelete(ctx, m)
+	var deleted, tails int
+	var unswept logstore.Set
+	if mine {
+		deleted, unswept, err = slots.SweepShared(ctx)
+	}
+	if err == nil && m.Digest != nil { // at every pass, since it too may land late
+		err = l.store.Delete(ctx, []string{layout.LogDigest(l.id)})
+	}
+	if err == nil && m.quick() {
+		tails, err = l.deleteTails(ctx)
+	}
+	r.Objects += int64(deleted + tails)
+	// A store that the cluster has given up may never answer again. One that it still uses is waited for.
+	wanted, _ := c.LogStores.Wanted()
+	awaited := slices.ContainsFunc(unswept, func(ref logstore.Ref) bool { return slices.Contains(wanted.URLs(), ref.URL) })
+	if awaited {
+		r.hold(m.Members)
+		for db := range m.Departed {
+			r.Held[db] = true
+		}
+	}
+	return deleted+tails == 0 && !awaited, err
+}
+
+// slotsToDelete returns the log's slots, and whether they are this store's to delete.
+func (l log) slotsToDelete(ctx context.Context, m *Manifest) (_ wal.Log, mine bool, _ error) {
+	if inherited, err := l.isInherited(ctx, m); err != nil || inherited {
+		return wal.Log{}, false, err
+	}
+	slots, err := l.slots(m)
+	return slots, err == nil, err
 }
 
 func (c Collector) age(m *Manifest) time.Duration { return c.Clock.Wall().Sub(m.Written.Time()).Abs() }
@@ -151,16 +186,13 @@ func (c Collector) examineOpen(ctx context.Context, l log, m *Manifest, r *Repor
 	}
 	r.hold(read.positions())
 
-	floor := layout.Slot(l.id, layout.SharedEpoch, m.Floor)
-	page, err := l.store.List(ctx, layout.EpochPrefix(l.id, layout.SharedEpoch), "", objstore.MaxBatch)
-	var late []string
-	for _, entry := range page {
-		if entry.Name <= floor {
-			late = append(late, entry.Name)
-		}
+	slots, mine, err := l.slotsToDelete(ctx, m)
+	if !mine {
+		return false, err
 	}
-	r.Objects += int64(len(late))
-	return false, errors.Join(err, l.store.Delete(ctx, late))
+	deleted, err := slots.TrimLate(ctx, m.Floor)
+	r.Objects += int64(deleted)
+	return false, err
 }
 
 // isListed reports whether the manifest of any of a log's members has a stay in it.

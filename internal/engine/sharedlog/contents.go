@@ -36,13 +36,24 @@ type contents struct {
 // read returns the contents as of m, reusing those of an earlier manifest if there are any.
 // It writes nothing, and so the parts may go only as far as a listing shows.
 func (l log) read(ctx context.Context, m *Manifest, earlier contents) (contents, error) {
+	if m.quick() && m.over() {
+		return l.readEnded(ctx, m)
+	}
+	slots, err := l.slots(m)
+	if err != nil {
+		return contents{}, err
+	}
 	c := contents{manifest: m, slot: m.Floor}
+	// What the original of a copied store has gone on to commit is no part of the copy, and what it has deleted is no loss.
+	if inherited, err := l.isInherited(ctx, m); err != nil || inherited {
+		return c, err
+	}
 	if earlier.manifest != nil && earlier.slot > m.Floor {
 		c.parts, c.slot = slices.Clip(earlier.parts[m.Parts-earlier.manifest.Parts:]), earlier.slot
 	}
 	e := m.epoch()
 	e.Floor = c.slot
-	groups, slot, err := l.slots().Follow(ctx, e, base.Commit{Seq: m.Parts + base.Seq(len(c.parts))})
+	groups, slot, err := slots.Follow(ctx, e, base.Commit{Seq: m.Parts + base.Seq(len(c.parts))})
 	if err != nil {
 		return contents{}, err
 	}
@@ -52,7 +63,14 @@ func (l log) read(ctx context.Context, m *Manifest, earlier contents) (contents,
 
 // readEnded returns all the contents of a log that is over.
 func (l log) readEnded(ctx context.Context, m *Manifest) (contents, error) {
-	groups, waivers, err := l.slots().Recover(ctx, m.epoch(), base.Commit{Seq: m.Parts})
+	if m.quick() {
+		groups, err := l.readTail(ctx, m)
+		if err != nil {
+			return contents{}, err
+		}
+		return l.withParts(contents{manifest: m, slot: m.Last}, groups)
+	}
+	groups, waivers, err := l.inMainStore().Recover(ctx, m.epoch(), base.Commit{Seq: m.Parts})
 	if err != nil {
 		return contents{}, err
 	}

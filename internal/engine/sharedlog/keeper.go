@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 const (
@@ -24,10 +25,12 @@ const (
 // keeper is the goroutine that writes the manifests of one of this node's logs, and deletes its archived slots.
 type keeper struct {
 	log
-	pool    *Pool
-	shared  *wal.Shared
-	logger  *slog.Logger
-	retired chan struct{}
+	pool     *Pool
+	segments wal.Log
+	shared   *wal.Shared
+	stores   logstore.Set
+	logger   *slog.Logger
+	retired  chan struct{}
 
 	// These belong to run.
 	manifest  *Manifest
@@ -35,13 +38,21 @@ type keeper struct {
 	isRetired bool
 }
 
-func newKeeper(p *Pool, first *Manifest) *keeper {
+func newKeeper(p *Pool, first *Manifest, pace wal.Pace) *keeper {
 	k := &keeper{
-		log: log{id: first.Log, store: p.store, clock: p.clock, witness: p.witness}, pool: p,
+		log: p.log(first.Log), pool: p, stores: first.Stores,
 		logger: p.logger.With("log", first.Log), retired: make(chan struct{}), manifest: first,
 	}
-	k.shared = k.slots().NewShared(wal.SharedConfig{Epoch: first.epoch(), Pace: p.Pace, Clock: p.clock, Logger: k.logger})
+	k.segments, _ = k.slots(first) // which fails only if the stores have not come from the pool
+	k.shared = k.segments.NewShared(wal.SharedConfig{
+		Epoch: first.epoch(), Pace: pace, Clock: p.clock, Logger: k.logger, Stalled: func() { p.noteStall(k.stores) },
+	})
 	return k
+}
+
+// reserve is called with Pool.mu held, so that the log is not found to be empty meanwhile.
+func (k *keeper) reserve(db base.DatabaseID) *Membership {
+	return &Membership{Seat: k.shared.Reserve(db), Lost: k.shared.Lost(), Retired: k.retired, Stores: k.stores}
 }
 
 // run lasts as long as the log is written. While the log is idle it has no timer running.
@@ -110,7 +121,7 @@ func (k *keeper) record(ctx context.Context, state State, progress wal.Progress)
 	next.Floor, next.Parts, next.Last = progress.Floor, progress.Parts, progress.Last
 	next.Members, next.Departed = progress.Members, progress.Departed
 	next.Digest = nil
-	if state == Open && k.pool.digests.Load() {
+	if state == Open && k.pool.digests.Load() && !next.quick() { // a quick log has its tail instead
 		next.Digest = planDigest(progress.Bytes, k.pool.DigestMembers)
 	}
 	winner, err := k.propose(ctx, k.manifest, next)
@@ -127,7 +138,7 @@ func (k *keeper) record(ctx context.Context, state State, progress wal.Progress)
 func (k *keeper) trim(ctx context.Context, floor base.Slot) {
 	deleting, cancel := context.WithTimeout(objstore.WithPriority(ctx, objstore.PriorityBackground), trimTimeout)
 	defer cancel()
-	err := k.slots().Trim(deleting, layout.SharedEpoch, k.trimmed, floor)
+	err := k.segments.Trim(deleting, layout.SharedEpoch, k.trimmed, floor)
 	if err != nil && ctx.Err() == nil {
 		k.logger.Warn("could not delete archived log", "err", err)
 	}

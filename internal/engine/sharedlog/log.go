@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // Tenant is the name under which the store client counts the requests of shared logs.
@@ -19,14 +20,29 @@ const Tenant = "shared logs"
 
 // log is where one shared log is stored.
 type log struct {
-	id      base.DatabaseID
-	store   *objstore.Client
-	clock   clock.Clock
-	witness *wal.Witness // may be nil
+	id        base.DatabaseID
+	store     *objstore.Client
+	logStores *logstore.Pool // may be nil
+	clock     clock.Clock
+	witness   *wal.Witness // may be nil
 }
 
-func (l log) slots() wal.Log {
+var errNoLogStores = fmt.Errorf("%w: this program has not been set up to reach any", wal.ErrLogStores)
+
+func (l log) inMainStore() wal.Log {
 	return wal.Log{Store: l.store, Lineage: layout.Lineage{DB: l.id}, Witness: l.witness}
+}
+
+// slots returns the log's slots, given any of its manifests.
+func (l log) slots(m *Manifest) (wal.Log, error) {
+	slots := l.inMainStore()
+	if m.quick() && l.logStores == nil {
+		return slots, errNoLogStores
+	}
+	for _, ref := range m.Stores {
+		slots.LogStores = append(slots.LogStores, l.logStores.Store(ref))
+	}
+	return slots, nil
 }
 
 // listed reads the newest manifest that a listing shows, or else the first.
@@ -95,18 +111,34 @@ func (l log) decodeInto(number uint64, into **Manifest) func([]byte) error {
 
 // end closes and seals the log, starting from any of its manifests. It returns one
 // that records the end, and a moment by which the last segment had been sent.
-func (l log) end(ctx context.Context, m *Manifest) (_ *Manifest, seen clock.Instant, err error) {
+func (l log) end(ctx context.Context, m *Manifest) (_ *Manifest, seen clock.Instant, _ error) {
+	if m.quick() {
+		return l.endQuick(ctx, m)
+	}
+	return l.seal(ctx, m, func(*Manifest, wal.Log, wal.Sealed) error { return nil })
+}
+
+// close returns the first manifest from m on in which the log is not open.
+func (l log) close(ctx context.Context, m *Manifest) (_ *Manifest, err error) {
+	for err == nil && m.State == Open {
+		m, err = l.propose(ctx, m, m.next(Closed))
+	}
+	return m, err
+}
+
+// seal is end for a log that this store may seal. It calls beforeEnd between sealing the log and recording its end.
+func (l log) seal(ctx context.Context, m *Manifest, beforeEnd func(closed *Manifest, _ wal.Log, _ wal.Sealed) error) (*Manifest, clock.Instant, error) {
+	slots, err := l.slots(m)
+	if err != nil {
+		return nil, 0, err
+	}
 	recent := m.epoch()
 	recent.Floor = m.Last // a busy log has several pages of slots below that
-	search := l.slots().SearchForEnd(objstore.WithPriority(ctx, objstore.PriorityLog), recent, 0)
+	search := slots.SearchForEnd(objstore.WithPriority(ctx, objstore.PriorityLog), recent, 0)
 	defer search.Close()
-	for m.State == Open {
-		m, err = l.propose(ctx, m, m.next(Closed))
-		if err != nil {
-			return nil, 0, err
-		}
-	}
-	if m.over() {
+	if m, err = l.close(ctx, m); err != nil {
+		return nil, 0, err
+	} else if m.over() {
 		return m, l.clock.Now(), nil
 	}
 	// Nothing above the frozen floor is deleted before the end is recorded, so the seals
@@ -114,6 +146,9 @@ func (l log) end(ctx context.Context, m *Manifest) (_ *Manifest, seen clock.Inst
 	from := m.epoch()
 	from.Floor = m.Last
 	sealed, err := search.Seal(objstore.WithPriority(ctx, objstore.PriorityLog), from, l.clock)
+	if err == nil {
+		err = beforeEnd(m, slots, sealed)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -121,7 +156,7 @@ func (l log) end(ctx context.Context, m *Manifest) (_ *Manifest, seen clock.Inst
 	ended.Last = sealed.Last
 	m, err = l.propose(ctx, m, ended)
 	if err == nil && m.Last != sealed.Last {
-		// The first end recorded wins. We were slow, and sealed slots that had been collected.
+		// The first end recorded wins. We were slow, and sealed slots that had been collected, or else reached other log stores.
 		return m, l.clock.Now(), nil
 	}
 	return m, sealed.Seen, err

@@ -11,6 +11,7 @@
 //   - Only the writer raises the floor, only while the log is open, and only past parts
 //     that their members have archived.
 //   - The first end that is recorded for a log is its end for ever.
+//   - A quick log's end is recorded only once the main store holds its tail.
 //   - Manifests and seals are never deleted.
 package sharedlog
 
@@ -26,6 +27,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // Like a database's manifest, a log's is an envelope around JSON. An index entry is an empty envelope.
@@ -61,6 +63,9 @@ type Manifest struct {
 	State  State         `json:"state"`
 	Window base.Slot     `json:"window"`
 	Lease  time.Duration `json:"lease"`
+	// Stores hold the slots of a quick log, and Adoption is that of the main store when the log began. They need version.Release050.
+	Stores   logstore.Set `json:"stores,omitempty"`
+	Adoption string       `json:"adoption,omitempty"`
 
 	// The parts in the slots up to Floor are archived, and Parts is the last of them.
 	Floor base.Slot `json:"floor"`
@@ -89,6 +94,9 @@ func (m *Manifest) next(state State) *Manifest {
 func (m *Manifest) epoch() wal.Epoch {
 	return wal.Epoch{Number: layout.SharedEpoch, Window: m.Window, Lease: m.Lease, Floor: m.Floor, Ended: m.over(), Last: m.Last}
 }
+
+// quick reports whether the log's slots are in log stores.
+func (m *Manifest) quick() bool { return len(m.Stores) > 0 }
 
 // over reports whether no segment can be added to the log.
 func (m *Manifest) over() bool { return m.State == Ended || m.State == Collected }
@@ -139,6 +147,8 @@ func (m *Manifest) check() error {
 		return fmt.Errorf("unknown state %q", m.State)
 	case m.Window == 0 || m.Window > manifest.MaxWindow || m.Lease <= 0 || m.Lease > manifest.MaxLease:
 		return fmt.Errorf("has window %d and lease %v", m.Window, m.Lease)
+	case len(m.Stores) > 1 && len(m.Stores) != 3:
+		return fmt.Errorf("has %d log stores", len(m.Stores))
 	case m.Last < m.Floor:
 		return fmt.Errorf("ends at slot %d, below its floor at %d", m.Last, m.Floor)
 	}
@@ -151,6 +161,8 @@ func (m *Manifest) CheckFollows(previous *Manifest) error {
 	switch {
 	case m.Log != previous.Log || m.Number != previous.Number+1 || m.Window != previous.Window || m.Lease != previous.Lease:
 		return fmt.Errorf("manifest %d of log %v cannot follow manifest %d of log %v", m.Number, m.Log, previous.Number, previous.Log)
+	case !m.Stores.Equal(previous.Stores) || m.Adoption != previous.Adoption:
+		return fmt.Errorf("the log has moved from stores %q to %q", previous.Stores, m.Stores)
 	case is < was || is == was && m.State != Open:
 		return fmt.Errorf("the log is %s after it was %s", m.State, previous.State)
 	case m.Floor < previous.Floor || m.Parts < previous.Parts || m.Last < previous.Last:

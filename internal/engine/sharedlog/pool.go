@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // Config tunes a node's shared logs. A zero field takes its default.
@@ -60,11 +61,12 @@ func (c *Config) complete() {
 // retired, and waiting for their members to leave. A log is started when it is first needed.
 type Pool struct {
 	Config
-	store   *objstore.Client
-	clock   clock.Clock
-	witness *wal.Witness
-	owner   string
-	logger  *slog.Logger
+	store     *objstore.Client
+	logStores *logstore.Pool // may be nil
+	clock     clock.Clock
+	witness   *wal.Witness
+	owner     string
+	logger    *slog.Logger
 
 	ctx     context.Context // ends when the pool is aborted
 	abort   context.CancelFunc
@@ -72,12 +74,16 @@ type Pool struct {
 	keepers sync.WaitGroup
 	turn    chan struct{} // held while a log is started
 	digests atomic.Bool
+	stalls  chan logstore.Set // of the logs that cannot win a slot
 
 	mu      sync.Mutex
 	closed  bool
 	current *keeper         // nil if there is none
 	losses  []clock.Instant // when the last two logs were found to be closed by force
 	stats   Stats
+	// usable is where new logs go, and relocated is closed and replaced when that changes.
+	usable    logstore.Set
+	relocated chan struct{}
 	// These are the sum and the number of the bookings that are not empty.
 	weight, bookings int64
 }
@@ -87,17 +93,28 @@ type Stats struct {
 	Started int64
 	Lost    int64 // closed by another node, to take a member
 	Retired int64 // replaced, as a rule because a member was not archiving
+	Stalled int64 // how often the log stores have failed, so that the node's databases went to the main store
+	// OnMainStore says that the cluster has log stores, but that this node cannot use them now.
+	OnMainStore bool
 }
 
 // NewPool returns a Pool with no log. The owner is the node's address.
-func NewPool(cfg Config, store *objstore.Client, c clock.Clock, witness *wal.Witness, owner string, logger *slog.Logger) *Pool {
+func NewPool(cfg Config, store *objstore.Client, logStores *logstore.Pool, c clock.Clock, witness *wal.Witness, owner string, logger *slog.Logger) *Pool {
 	cfg.complete()
 	p := &Pool{
-		Config: cfg, store: store.For(Tenant), clock: c, witness: witness, owner: owner, logger: logger,
-		closing: make(chan struct{}), turn: make(chan struct{}, 1),
+		Config: cfg, store: store.For(Tenant), logStores: logStores, clock: c, witness: witness, owner: owner, logger: logger,
+		closing: make(chan struct{}), turn: make(chan struct{}, 1), stalls: make(chan logstore.Set, 1), relocated: make(chan struct{}),
 	}
 	p.ctx, p.abort = context.WithCancel(context.Background())
+	if logStores != nil {
+		p.usable, _ = logStores.Wanted()
+		p.keepers.Go(p.watchStores)
+	}
 	return p
+}
+
+func (p *Pool) log(id base.DatabaseID) log {
+	return log{id: id, store: p.store, logStores: p.logStores, clock: p.clock, witness: p.witness}
 }
 
 // PlanDigests lets the logs' later manifests ask for digests. Earlier builds cannot read such a manifest.
@@ -109,10 +126,22 @@ type Membership struct {
 	// Lost is closed once the log sends nothing more. Retired is closed if the log
 	// still works, but takes no new members, and would like to end.
 	Lost, Retired <-chan struct{}
+	// Stores is empty if the log is in the main store.
+	Stores logstore.Set
+	// Private says that the log takes no other member.
+	Private bool
 }
 
 // Join reserves a seat in the current log, which it starts if there is none.
 func (p *Pool) Join(ctx context.Context, db base.DatabaseID) (*Membership, error) {
+	m, err := p.joinCurrent(ctx, db)
+	if err != nil {
+		return nil, err
+	}
+	return m, p.checkStores(ctx, m)
+}
+
+func (p *Pool) joinCurrent(ctx context.Context, db base.DatabaseID) (*Membership, error) {
 	select {
 	case p.turn <- struct{}{}:
 		defer func() { <-p.turn }()
@@ -122,11 +151,28 @@ func (p *Pool) Join(ctx context.Context, db base.DatabaseID) (*Membership, error
 	if m, err := p.reserve(db, nil); m != nil || err != nil {
 		return m, err
 	}
-	first, err := p.create(ctx)
+	first, err := p.create(ctx, p.Window, p.Lease)
 	if err != nil {
 		return nil, fmt.Errorf("starting a shared log: %w", err)
 	}
 	return p.reserve(db, first)
+}
+
+// JoinPrivate starts a log for one database. Only such a log can take a database that does not share to the log stores.
+func (p *Pool) JoinPrivate(ctx context.Context, db base.DatabaseID, window base.Slot, lease time.Duration, pace wal.Pace) (*Membership, error) {
+	first, err := p.create(ctx, window, lease)
+	if err != nil {
+		return nil, fmt.Errorf("starting a log: %w", err)
+	}
+	p.mu.Lock()
+	if p.closed {
+		p.mu.Unlock()
+		return nil, base.ErrClosed
+	}
+	m := p.startLocked(first, pace).reserve(db)
+	p.mu.Unlock()
+	m.Private = true
+	return m, p.checkStores(ctx, m)
 }
 
 // reserve returns nil if there is no current log, and no first manifest to start one from.
@@ -138,22 +184,30 @@ func (p *Pool) reserve(db base.DatabaseID, first *Manifest) (*Membership, error)
 	}
 	p.noteLossLocked()
 	if first != nil {
-		k := newKeeper(p, first)
-		p.current = k
-		p.stats.Started++
-		p.keepers.Go(k.run)
-	}
-	k := p.current
-	if k == nil {
+		p.current = p.startLocked(first, p.Pace)
+	} else if p.current == nil || !p.current.stores.Equal(p.usable) {
 		return nil, nil
 	}
-	return &Membership{Seat: k.shared.Reserve(db), Lost: k.shared.Lost(), Retired: k.retired}, nil
+	return p.current.reserve(db), nil
+}
+
+func (p *Pool) startLocked(first *Manifest, pace wal.Pace) *keeper {
+	k := newKeeper(p, first, pace)
+	p.stats.Started++
+	p.keepers.Go(k.run)
+	return k
 }
 
 // create stores a new log's index entry and first manifest. Both come before any slot.
-func (p *Pool) create(ctx context.Context) (*Manifest, error) {
-	l := log{id: base.NewDatabaseID(), store: p.store, clock: p.clock}
-	first := &Manifest{Log: l.id, Number: 1, Owner: p.owner, State: Open, Window: p.Window, Lease: p.Lease}
+func (p *Pool) create(ctx context.Context, window base.Slot, lease time.Duration) (_ *Manifest, err error) {
+	l := p.log(base.NewDatabaseID())
+	first := &Manifest{Log: l.id, Number: 1, Owner: p.owner, State: Open, Window: window, Lease: lease}
+	first.Stores, _ = p.Stores()
+	if first.quick() {
+		if first.Adoption, err = p.logStores.Adoption(ctx); err != nil {
+			return nil, err
+		}
+	}
 	group, ctx := errgroup.WithContext(objstore.WithPriority(ctx, objstore.PriorityLog))
 	group.Go(func() error {
 		return p.store.Create(ctx, layout.LogIndexEntry(l.id), codec.End(indexFormat.Begin(0)), nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // keepContents is how long a Reader remembers a log that nobody asks about.
@@ -18,9 +19,10 @@ const keepContents = time.Minute
 // Reader reads shared logs for all of a node's databases, so that the work is done
 // once for each log and not once for each member. It is safe for concurrent use.
 type Reader struct {
-	store   *objstore.Client
-	clock   clock.Clock
-	witness *wal.Witness
+	store     *objstore.Client
+	logStores *logstore.Pool
+	clock     clock.Clock
+	witness   *wal.Witness
 
 	mu       sync.Mutex
 	readings map[readingKey]*reading
@@ -43,8 +45,8 @@ type reading struct {
 }
 
 // NewReader returns a Reader. It does no I/O.
-func NewReader(store *objstore.Client, c clock.Clock, witness *wal.Witness) *Reader {
-	return &Reader{store: store.For(Tenant), clock: c, witness: witness, readings: make(map[readingKey]*reading)}
+func NewReader(store *objstore.Client, logStores *logstore.Pool, c clock.Clock, witness *wal.Witness) *Reader {
+	return &Reader{store: store.For(Tenant), logStores: logStores, clock: c, witness: witness, readings: make(map[readingKey]*reading)}
 }
 
 // End makes sure that a log is closed and sealed, and returns all that it holds of a stay.
@@ -135,7 +137,7 @@ func (r *reading) refresh(ctx context.Context, l log) error {
 }
 
 func (r *Reader) log(id base.DatabaseID) log {
-	return log{id: id, store: r.store, clock: r.clock, witness: r.witness}
+	return log{id: id, store: r.store, logStores: r.logStores, clock: r.clock, witness: r.witness}
 }
 
 func (r *Reader) takeTurn(ctx context.Context, key readingKey) (*reading, error) {

@@ -2,6 +2,10 @@ package sharedlog
 
 import (
 	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/layout"
@@ -19,7 +23,10 @@ func Remnants(ctx context.Context, store *objstore.Client, db base.DatabaseID, s
 	slots := wal.Epoch{Number: layout.SharedEpoch, Stay: stay}
 	for _, entry := range entries {
 		number, _ := layout.ParseLogManifest(l.id, entry.Name)
-		if m, err := l.peek(ctx, number); err == nil && m.lastAtFloor(member) <= have {
+		m, err := l.peek(ctx, number)
+		if err == nil && m.quick() {
+			return l.savedRemnants(ctx, m, member)
+		} else if err == nil && m.lastAtFloor(member) <= have {
 			slots.Floor = m.Floor
 			break
 		}
@@ -34,9 +41,29 @@ func Traces(ctx context.Context, store *objstore.Client, db, id base.DatabaseID)
 }
 
 func (l log) remnants(ctx context.Context, slots wal.Epoch, wanted func(wal.Member) bool) (map[base.Seq]wal.Group, base.Seq, error) {
-	shared, end, err := l.slots().Remnants(ctx, slots)
+	shared, end, err := l.inMainStore().Remnants(ctx, slots)
+	return partsIn(maps.Values(shared), wanted), end, err
+}
+
+// savedRemnants is Remnants for a quick log. A copy of the main store has nothing of that but the tail of one that has ended.
+func (l log) savedRemnants(ctx context.Context, m *Manifest, member wal.Member) (_ map[base.Seq]wal.Group, end base.Seq, _ error) {
+	var t SavedTail
+	if m.State == Ended {
+		_, err := l.store.Peek(ctx, layout.LogTail(l.id, m.Last), objstore.Range{}, l.decodeTailInto(m, m.Last, &t))
+		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+			return nil, 0, err
+		}
+	}
+	groups := partsIn(slices.Values(t.Groups), func(m wal.Member) bool { return m == member })
+	for _, g := range groups {
+		end = max(end, g.Last().Seq)
+	}
+	return groups, end, nil
+}
+
+func partsIn(shared iter.Seq[wal.Group], wanted func(wal.Member) bool) map[base.Seq]wal.Group {
 	groups := make(map[base.Seq]wal.Group)
-	for _, g := range shared {
+	for g := range shared {
 		parts, _ := wal.DecodeParts(g) // what cannot be read leaves a gap
 		for _, p := range parts {
 			if wanted(p.Member) {
@@ -44,5 +71,5 @@ func (l log) remnants(ctx context.Context, slots wal.Epoch, wanted func(wal.Memb
 			}
 		}
 	}
-	return groups, end, err
+	return groups
 }

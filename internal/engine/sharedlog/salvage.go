@@ -31,7 +31,11 @@ func (l *loss) endOf(stay uint64) base.Seq {
 // salvage returns what can be read of an ended log whose chain of segments is broken by cause.
 // It returns that error too, unless other segments have carried all the parts of the lost ones.
 func (l log) salvage(ctx context.Context, m *Manifest, cause error) (contents, error) {
-	last, groups := l.slots().Salvage(ctx, m.epoch())
+	slots, err := l.slots(m)
+	if inherited, doubt := l.isInherited(ctx, m); err != nil || doubt != nil || inherited {
+		return contents{}, cause
+	}
+	last, groups := slots.Salvage(ctx, m.epoch())
 	if last == nil {
 		return contents{}, cause
 	}

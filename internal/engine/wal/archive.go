@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -62,4 +63,22 @@ func DecodeArchive(data []byte) ([]Group, error) {
 		r.Fail(errors.New("archive has no records"))
 	}
 	return groups, r.Finish()
+}
+
+// AppendLanded appends groups, and after them when each landed, which an archive leaves out.
+func AppendLanded(dst []byte, groups []Group) []byte {
+	dst = appendGroups(dst, groups)
+	for _, g := range groups {
+		dst = binary.AppendUvarint(dst, uint64(g.Landed))
+	}
+	return dst
+}
+
+// ReadLanded is the inverse of AppendLanded.
+func ReadLanded(r *codec.Reader) []Group {
+	groups := readGroups(r)
+	for i := range groups {
+		groups[i].Landed = base.Timestamp(r.Uvarint())
+	}
+	return groups
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/objstore"
@@ -17,8 +18,17 @@ const maxMisses = 3
 // up, they go as far as a listing shows. The slots up to e.Floor must hold nothing beyond that commit.
 //
 // What it returns is final, though more may follow: a successor's seals always
-// come after every segment that has landed.
+// come after every segment that has been won. An ended quick log is read from the main store, and not by this.
 func (l Log) Follow(ctx context.Context, e Epoch, after base.Commit) ([]Group, base.Slot, error) {
+	if l.Quick() {
+		last, err := l.lastProvedSlot(ctx, e)
+		if err != nil {
+			return nil, e.Floor, err
+		}
+		e.Ended, e.Last = true, last
+		groups, err := l.Tail(ctx, []Epoch{e}, after)
+		return groups, last, err
+	}
 	if e.Ended {
 		groups, err := l.Tail(ctx, []Epoch{e}, after)
 		if !errors.Is(err, errWaived) {
@@ -72,4 +82,37 @@ func (l Log) lastListedSegment(ctx context.Context, e Epoch) (base.Slot, error) 
 		}
 	}
 	return max(e.Floor, closed), nil
+}
+
+// lastProvedSlot is lastListedSegment for a quick log, where a segment may land and yet be left out of the log. It returns
+// the highest listed segment if a majority of the stores hold that and then show their markers, and otherwise that segment's base.
+func (l Log) lastProvedSlot(ctx context.Context, e Epoch) (base.Slot, error) {
+	slots, err := l.listSlots(ctx, e)
+	if err != nil {
+		return 0, err
+	}
+	for _, slot := range slices.Backward(slots[max(len(slots)-maxMisses, 0):]) {
+		var found atomic.Pointer[Segment]
+		var shown atomic.Int64
+		err := l.askMajority(ctx, func(ctx context.Context, in Log) error {
+			var s *Segment
+			if _, err := in.Store.Peek(ctx, l.slotName(e.Number, slot), objstore.Range{}, l.slotCheck(e.Number, slot, &s)); err != nil || s == nil {
+				return unlessMissing(err)
+			}
+			found.Store(s)
+			if in.awaitMarker(ctx) == nil {
+				shown.Add(1)
+			}
+			return nil
+		})
+		switch s := found.Load(); {
+		case int(shown.Load()) >= majority(len(l.LogStores)):
+			return slot, nil
+		case s != nil && len(s.Trail) > 0:
+			return max(e.Floor, s.Trail[0]), nil
+		case err != nil:
+			return 0, err
+		}
+	}
+	return e.Floor, nil
 }

@@ -36,6 +36,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // Log is where one database's log is stored.
@@ -44,6 +45,10 @@ type Log struct {
 	Blobs   *blob.Store
 	Lineage layout.Lineage
 	Witness *Witness // may be nil
+	// LogStores, if there are any, hold the slots in place of Store: see quorum.go. Only a Shared log may have them.
+	LogStores []*logstore.Store
+
+	marker *logstore.Store // set in one copy of such a log
 }
 
 // Epoch is the manifest's record of one writer's slots. A writer that changes

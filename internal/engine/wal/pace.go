@@ -36,6 +36,14 @@ func (p Pace) WithLimit(requests float64) Pace {
 	return p
 }
 
+// inLogStores returns the pace of a quick log that costs as much at its limit as p does in the main store. Whoever has log stores
+// wants short waits, so all of that budget may be spent whatever the load, and what is left unspent is saved.
+func (p Pace) inLogStores() Pace {
+	p.Max *= quickSegmentsPerRequest
+	p.Base = p.Max
+	return p
+}
+
 // Window returns how many slots a log needs in order to keep this pace on a store that takes 50 to 200 ms.
 // A successor writes that many seals, so it is no wider than that.
 func (p Pace) Window() base.Slot {
@@ -47,6 +55,12 @@ func (p Pace) baseRate() float64  { return min(p.Base, p.Max) }
 func (p Pace) mostSaved() float64 { return p.baseRate() * savingsHorizon.Seconds() }
 
 const (
+	// quickSegmentsPerRequest is how many segments of a quick log cost as much as one write to S3 Standard, at $5 a million.
+	// Three writes to S3 Express One Zone and two reads of markers cost $3.45 a million. The rest is left for manifests.
+	quickSegmentsPerRequest = 1.4
+	// quickLatency is what a quick log expects of its stores until it has measured them.
+	quickLatency = 10 * time.Millisecond
+
 	// burstSegments is the credit that a quiet database keeps at hand. It lets a lone
 	// commit go at once, and covers a surge until the load estimate catches up.
 	burstSegments = 20

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -10,7 +11,7 @@ import (
 )
 
 // Remnants returns, by their first records, the groups in those segments above an epoch's floor that are listed and
-// can be read. It is for a copy of the store that lacks some objects. Every one of them was durable in the original.
+// can be read. It is for a copy of the store that lacks some objects. Every one of them was durable in the original, unless the log is a quick one.
 // It also returns the last record that any of those segments holds or builds on, or for a shared log that of the epoch's stay.
 func (l Log) Remnants(ctx context.Context, e Epoch) (_ map[base.Seq]Group, end base.Seq, _ error) {
 	slots, err := l.listSlots(ctx, e)
@@ -23,7 +24,9 @@ func (l Log) Remnants(ctx context.Context, e Epoch) (_ map[base.Seq]Group, end b
 	groups := make(map[base.Seq]Group)
 	for _, slot := range slots {
 		reads.Go(func() error {
-			if s := l.peekSegment(ctx, e.Number, slot); s != nil {
+			if s, err := l.lookForSegment(ctx, e.Number, slot); s == nil && errors.Is(err, ErrLogStores) {
+				return err
+			} else if s != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				end = max(end, s.endOf(e.Stay))

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/objstore"
 )
 
 // ErrGap marks the corruption of records that can be read, but do not follow on from those that the reader has.
@@ -24,12 +23,21 @@ var ErrGap = errors.New("the log has a gap")
 // their slots. They follow on from it without a gap, or there is an error.
 // It passes over stays in shared logs.
 func (l Log) Tail(ctx context.Context, epochs []Epoch, after base.Commit) ([]Group, error) {
+	return l.tail(ctx, epochs, after, nil)
+}
+
+// SealedTail is Tail for an epoch that the caller has just sealed. It does not read the last segment again.
+func (l Log) SealedTail(ctx context.Context, s Sealed, after base.Commit) ([]Group, error) {
+	return l.tail(ctx, []Epoch{s.Epoch}, after, s.last)
+}
+
+func (l Log) tail(ctx context.Context, epochs []Epoch, after base.Commit, last *Segment) ([]Group, error) {
 	var tail []Group
 	for _, e := range epochs {
 		if !e.Ended || e.Last == e.Floor {
 			continue
 		}
-		chain, err := l.readChain(ctx, e, after.Seq)
+		chain, err := l.readChain(ctx, e, after.Seq, last)
 		if err != nil {
 			return nil, err
 		}
@@ -53,11 +61,12 @@ func (l Log) Tail(ctx context.Context, epochs []Epoch, after base.Commit) ([]Gro
 
 // readChain follows bases down from an epoch's last segment, until one builds on
 // no more than the record have. It returns the segments in slot order. It does without
-// one that is lost, if its neighbours show that it had no records.
-func (l Log) readChain(ctx context.Context, e Epoch, have base.Seq) ([]*Segment, error) {
+// one that is lost, if its neighbours show that it had no records. The last segment is read unless it is given.
+func (l Log) readChain(ctx context.Context, e Epoch, have base.Seq, last *Segment) ([]*Segment, error) {
 	var chain []*Segment
+	reader := &chainReader{log: l, epoch: e.Number, last: last}
 	for slots := []base.Slot{e.Last}; ; {
-		segments, losses, err := l.readSegments(ctx, e.Number, slots)
+		segments, losses, err := reader.readSegments(ctx, slots)
 		if err != nil {
 			return nil, err
 		}
@@ -89,41 +98,6 @@ func (l Log) readChain(ctx context.Context, e Epoch, have base.Seq) ([]*Segment,
 			return nil, l.corruptSlot(oldest, fmt.Errorf("%w: it builds on record %d, but the log before it ends at %d", ErrGap, oldest.Durable, have))
 		}
 	}
-}
-
-// readSegments reads slots that are known to have been won. For each it returns a segment, or else its corruption.
-func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Slot) ([]*Segment, []error, error) {
-	group, ctx := errgroup.WithContext(ctx)
-	segments, losses := make([]*Segment, len(slots)), make([]error, len(slots))
-	for i, slot := range slots {
-		group.Go(func() error {
-			segments[i], losses[i] = l.readSegment(ctx, epoch, slot)
-			if base.IsCorruption(losses[i]) {
-				return nil
-			}
-			return losses[i]
-		})
-	}
-	return segments, losses, group.Wait()
-}
-
-func (l Log) readSegment(ctx context.Context, epoch base.Epoch, slot base.Slot) (s *Segment, _ error) {
-	name := l.slotName(epoch, slot)
-	ctx, modified := objstore.AwaitingModified(ctx)
-	data, err := l.Store.Read(ctx, name, objstore.Range{}, orWaiver(l.slotCheck(epoch, slot, &s)))
-	switch {
-	case err != nil:
-		return nil, err
-	case isWaiver(data):
-		return nil, &base.CorruptionError{Object: name, Err: errWaived}
-	case s == nil:
-		return nil, &base.CorruptionError{Object: name, Err: errors.New("is a seal, but the log builds on it")}
-	}
-	for g := range s.Groups {
-		s.Groups[g].Landed = modified()
-	}
-	l.noteLanded(epoch, slot)
-	return s, nil
 }
 
 // salvageReads is how many slots Salvage reads at once.

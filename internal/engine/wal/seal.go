@@ -3,7 +3,9 @@ package wal
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
@@ -20,11 +22,14 @@ type Sealed struct {
 	// Seen is a moment by which its last segment had been sent. Its writer's
 	// lease is over one lease after that.
 	Seen clock.Instant
+	// last is the segment in slot Last, if sealing came upon it. In a quick log that may have been its only copy.
+	last *Segment
 }
 
 // Seal ends an epoch, by making sure of a whole window of seals directly after
 // a segment that it has read, or after the floor. The epoch's writer cannot win
-// a slot beyond those, as it would first have to win one of them.
+// a slot beyond those, as it would first have to win one of them. In a quick log it does so in a majority
+// of the stores, or else returns ErrLogStores.
 //
 // The result counts only once it is in a manifest: a faster successor may have
 // archived and deleted the slots that we are sealing.
@@ -32,62 +37,114 @@ func (l Log) Seal(ctx context.Context, e Epoch, c clock.Clock) (Sealed, error) {
 	return l.sealFrom(ctx, e, l.ListedEnd(ctx, e), c)
 }
 
-// sealFrom is Seal for a caller that has already read a segment in one of the epoch's
-// slots, or passes zero. The nearer that slot is to the end, the sooner the end is found.
+// sealFrom is Seal for a caller that has already read a segment in one of the epoch's slots, or passes zero.
+// The nearer that slot is to the end, the sooner the end is found. In a quick log the slot must have been won.
 func (l Log) sealFrom(ctx context.Context, e Epoch, read base.Slot, c clock.Clock) (Sealed, error) {
-	type outcome struct {
-		slot    base.Slot
-		segment bool
-		err     error
-	}
 	var tries sync.WaitGroup
 	defer tries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	outcomes, returned := make(chan outcome), make(chan struct{})
+	outcomes, returned := make(chan sealOutcome), make(chan struct{})
 	defer close(returned)
 	// A segment that has been deleted must still count, so that reading the log reports its loss.
 	read = max(read, l.witnessed(e.Number))
-	s, seen := newSealer(e.Window, max(e.Floor, read)), c.Now()
-	for !s.done() {
-		for _, slot := range s.next() {
+	copies := l.copies()
+	s, sealed := newSealer(len(copies), e.Window, max(e.Floor, read)), Sealed{Epoch: e, Seen: c.Now()}
+	for waited := false; ; {
+		counted, awaited := s.tally()
+		enough := counted >= majority(len(copies))
+		if enough && (awaited == 0 || waited) {
+			sealed.Ended, sealed.Last = true, s.last
+			return sealed, nil
+		} else if ctx.Err() != nil && l.Quick() {
+			return Sealed{}, context.Cause(ctx)
+		} else if waited || counted+awaited < majority(len(copies)) {
+			return Sealed{}, l.tooFewStores(s.reasons())
+		}
+		for _, step := range s.next() {
 			tries.Go(func() {
-				segment, err := l.sealSlot(ctx, e.Number, slot)
 				select {
-				case outcomes <- outcome{slot, segment, err}:
+				case outcomes <- copies[step.store].takeStep(ctx, e.Number, step):
 				case <-returned:
 				}
 			})
 		}
-		switch o := <-outcomes; {
-		case o.slot <= s.last: // it no longer matters
-		case o.err != nil:
-			return Sealed{}, o.err
-		case o.segment:
-			s.found(o.slot)
-			seen = c.Now()
-		default:
-			s.sealed(o.slot)
+		select {
+		case <-l.sealingLimit(enough):
+			waited = true
+		case o := <-outcomes:
+			if o.apply(s) {
+				sealed.Seen, sealed.last = c.Now(), o.segment
+			}
 		}
 	}
-	e.Ended, e.Last = true, s.last
-	return Sealed{Epoch: e, Seen: seen}, nil
 }
 
-// sealSlot returns when a slot holds a seal, or else it has read a segment there.
-func (l Log) sealSlot(ctx context.Context, epoch base.Epoch, slot base.Slot) (segment bool, _ error) {
-	err := l.Store.Create(ctx, l.slotName(epoch, slot), seal, l.occupantCheck(epoch, slot))
-	if _, taken := errors.AsType[*objstore.TakenError](err); taken {
-		return true, nil
+// sealingLimit says when to stop waiting for the next outcome. Even a store that is not needed is given a moment.
+// It would show a segment that another has lost while keeping its marker, which no store should do.
+func (l Log) sealingLimit(enough bool) <-chan time.Time {
+	switch {
+	case !l.Quick():
+		return nil
+	case enough:
+		return time.After(stragglerGrace)
 	}
-	return false, err
+	return time.After(storePatience)
 }
 
-// ListedEnd returns a slot in which it has read a segment, as high as a listing
+type sealOutcome struct {
+	sealStep
+	taken   bool     // the slot has held a segment
+	segment *Segment // which is this, if the store is a log store
+	err     error
+}
+
+// apply tells the sealer, and reports whether the log has turned out to be longer.
+func (o sealOutcome) apply(s *sealer) (longer bool) {
+	switch {
+	case !s.matters(o.sealStep):
+	case o.err != nil:
+		s.failed(o.sealStep, o.err)
+	case o.taken:
+		s.found(o.sealStep)
+		return true
+	default:
+		s.succeeded(o.sealStep)
+	}
+	return false
+}
+
+// takeStep returns when the marker has been read, or the slot holds a seal, or it has read a segment there.
+func (l Log) takeStep(ctx context.Context, epoch base.Epoch, step sealStep) sealOutcome {
+	o := sealOutcome{sealStep: step}
+	if step.marker {
+		o.err = l.awaitMarker(ctx)
+		return o
+	}
+	check := l.occupantCheck(epoch, step.slot)
+	if l.marker != nil { // where one copy is damaged, the other stores decide
+		check = l.slotCheck(epoch, step.slot, &o.segment)
+	}
+	ctx, modified := objstore.AwaitingModified(ctx)
+	o.err = l.Store.Create(ctx, l.slotName(epoch, step.slot), seal, check)
+	if _, o.taken = errors.AsType[*objstore.TakenError](o.err); o.taken {
+		o.err = nil
+	}
+	if o.segment != nil {
+		o.segment.setLanded(modified())
+	}
+	return o
+}
+
+// ListedEnd returns a slot that is known to have held a segment, as high as a listing
 // can suggest, or zero. It only saves time, so it does not report errors.
 func (l Log) ListedEnd(ctx context.Context, e Epoch) base.Slot {
 	ctx = objstore.AsHint(ctx)
+	if l.Quick() {
+		slot, _ := l.lastProvedSlot(ctx, e)
+		return slot
+	}
 	slots, _ := l.listSlots(ctx, e)
 	if len(slots) == 0 || !l.holdsSegment(ctx, e.Number, slots[len(slots)-1]) {
 		return 0
@@ -98,6 +155,19 @@ func (l Log) ListedEnd(ctx context.Context, e Epoch) base.Slot {
 // listSlots returns, in order, the slots above the floor that a listing shows, but for those that look sealed.
 // With an error it returns those that it had got.
 func (l Log) listSlots(ctx context.Context, e Epoch) (slots []base.Slot, _ error) {
+	var mu sync.Mutex
+	err := l.askMajority(ctx, func(ctx context.Context, in Log) error {
+		listed, err := in.listCopy(ctx, e)
+		mu.Lock()
+		defer mu.Unlock()
+		slots = append(slots, listed...)
+		return err
+	})
+	slices.Sort(slots)
+	return slices.Compact(slots), err
+}
+
+func (l Log) listCopy(ctx context.Context, e Epoch) (slots []base.Slot, _ error) {
 	after := l.slotName(e.Number, e.Floor)
 	for range hintPages {
 		page, err := l.Store.List(ctx, layout.EpochPrefix(l.Lineage.DB, e.Number), after, objstore.MaxBatch)
@@ -133,9 +203,30 @@ func (l Log) peekOccupant(ctx context.Context, epoch base.Epoch, slot base.Slot)
 }
 
 // peekSegment returns nil unless one try finds a segment in the slot, or the summary of a corrupt one.
-func (l Log) peekSegment(ctx context.Context, epoch base.Epoch, slot base.Slot) (found *Segment) {
-	if _, err := l.Store.Peek(ctx, l.slotName(epoch, slot), objstore.Range{}, l.remainsCheck(epoch, slot, &found)); err != nil {
+func (l Log) peekSegment(ctx context.Context, epoch base.Epoch, slot base.Slot) *Segment {
+	found, _ := l.lookForSegment(ctx, epoch, slot) // a miss proves nothing anyway
+	return found
+}
+
+func (l Log) lookForSegment(ctx context.Context, epoch base.Epoch, slot base.Slot) (found *Segment, _ error) {
+	var mu sync.Mutex
+	err := l.askMajority(ctx, func(ctx context.Context, in Log) error {
+		var s *Segment
+		_, err := in.Store.Peek(ctx, l.slotName(epoch, slot), objstore.Range{}, l.remainsCheck(epoch, slot, &s))
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && s != nil && (found == nil || len(s.Groups) > 0) {
+			found = s
+		}
+		return unlessMissing(err)
+	})
+	return found, err
+}
+
+// unlessMissing counts a 404 as an answer.
+func unlessMissing(err error) error {
+	if errors.Is(err, objstore.ErrNotFound) {
 		return nil
 	}
-	return found
+	return err
 }

@@ -68,6 +68,9 @@ func (s *Seat) Probe(ctx context.Context) bool {
 	}
 }
 
+// SetPace changes the budget of the whole log. It is for a log's only member.
+func (s *Seat) SetPace(pace Pace) { s.log.SetPace(pace) }
+
 // Vacate gives the seat up. Its parts still hold the floor down until they are archived.
 func (s *Seat) Vacate() {
 	s.log.mu.Lock()

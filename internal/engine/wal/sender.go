@@ -22,6 +22,10 @@ const fencedGrace = 3 * time.Second
 // more than a few tries take on the slowest store. A successor waits it out if both have been given up: see Waivers.Wait.
 const vouchLimit = 2 * time.Minute
 
+// stallAfter is how long a quick log may go without a win that it needs before it says so. That is
+// a hundred times what a segment takes, and leaves time to change logs before a reader's lease runs out.
+const stallAfter = time.Second
+
 // feed is where a sender's groups come from, and where the news of them goes.
 // Its methods are called on the sender's goroutine.
 type feed interface {
@@ -52,7 +56,9 @@ type sender struct {
 
 	// These belong to run until it has stopped.
 	pipe     *pipeline
-	reported base.Seq // the last record that the feed knows to be durable
+	copies   []Log
+	stallAt  clock.Instant // when stalled is next due, or never
+	reported base.Seq      // the last record that the feed knows to be durable
 	results  chan result
 	spilled  chan base.Seq
 	tries    map[base.Slot]context.CancelFunc
@@ -65,11 +71,14 @@ type senderConfig struct {
 	feed   feed
 	clock  clock.Clock
 	logger *slog.Logger
+	// stalled, unless it is nil, is called after each stallAfter without a win that is needed. It must not wait.
+	stalled func()
 }
 
 type result struct {
 	flight  *flight
 	outcome outcome
+	late    bool // it is a seal in one store, and the try has had its outcome from the others
 	waived  bool // the slot held a segment that has been given up
 	err     error
 }
@@ -79,10 +88,13 @@ func newSender(ctx context.Context, cfg senderConfig, pace Pace, durable base.Se
 	header := Segment{DB: cfg.log.Lineage.DB, Epoch: cfg.epoch.Number, Nonce: max(rand.Uint64(), closingNonce+1)}
 	s := &sender{
 		senderConfig: cfg, wake: make(chan struct{}, 1), stopped: make(chan struct{}),
-		pipe: newPipeline(header, cfg.epoch.Window, pace, durable), reported: durable,
+		pipe: newPipeline(header, cfg.epoch.Window, pace, durable), reported: durable, copies: cfg.log.copies(), stallAt: never,
 		results: make(chan result), spilled: make(chan base.Seq), tries: make(map[base.Slot]context.CancelFunc),
 	}
 	s.pipe.startAbove(cfg.epoch.Floor)
+	if cfg.log.Quick() {
+		s.pipe.latency = quickLatency
+	}
 	s.pace.Store(&pace)
 	s.lease = newLease(cfg.epoch.Lease, s.wake)
 	s.ctx, s.cancel = context.WithCancel(objstore.WithPriority(ctx, objstore.PriorityLog))
@@ -112,7 +124,7 @@ func (s *sender) run() {
 			s.send(now)
 			due = s.poll()
 		}
-		if due != never {
+		if due = min(due, s.watchForStall(now)); due != never {
 			timer.Reset(due.Sub(s.clock.Now()))
 		}
 		if !s.pipe.fenced {
@@ -125,6 +137,20 @@ func (s *sender) run() {
 	s.requests.Wait()
 	s.inDoubt = s.pipe.mayHaveLanded()
 	close(s.stopped)
+}
+
+// watchForStall returns when it should be called again.
+func (s *sender) watchForStall(now clock.Instant) clock.Instant {
+	switch {
+	case s.stalled == nil || s.pipe.idle():
+		s.stallAt = never
+	case s.stallAt == never:
+		s.stallAt = now.Add(stallAfter)
+	case s.stallAt <= now:
+		s.stalled()
+		s.stallAt = now.Add(stallAfter)
+	}
+	return s.stallAt
 }
 
 // poll tells the pipeline what callers have asked for, and returns when it is due.
@@ -161,42 +187,70 @@ func (s *sender) send(now clock.Instant) {
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.tries[f.slot] = cancel
-	s.requests.Go(func() {
-		var other *Segment
-		epoch := s.epoch.Number
-		r := result{flight: f}
-		r.err = s.log.Store.TryCreate(ctx, s.log.slotName(epoch, f.slot), f.data, orWaiver(s.log.slotCheck(epoch, f.slot, &other)))
-		if taken, ok := errors.AsType[*objstore.TakenError](r.err); ok {
-			// Only a seal can be there, or the waiver of an earlier try, once the log has been ended. Anything
-			// else would mean a second writer in our epoch, which is just as good a reason to stop.
-			r.outcome = outcomeSealed
-			r.waived = isWaiver(taken.Data)
-		} else if r.err == nil {
-			r.outcome = outcomeWon
-		}
-		select {
-		case s.results <- r:
-		case <-s.ctx.Done():
-		}
-	})
+	p := &proof{stores: len(s.copies)}
+	for _, in := range s.copies {
+		s.requests.Go(func() {
+			if r, news := s.tryIn(ctx, in, f, p); news {
+				select {
+				case s.results <- r:
+				case <-s.ctx.Done():
+				}
+			}
+		})
+	}
+}
+
+// tryIn sends a flight to one store. It returns news if that store's answers decide the try, or show a seal.
+func (s *sender) tryIn(ctx context.Context, in Log, f *flight, p *proof) (r result, news bool) {
+	var other *Segment
+	epoch := s.epoch.Number
+	r.flight = f
+	r.err = in.Store.TryCreate(ctx, in.slotName(epoch, f.slot), f.data, orWaiver(in.slotCheck(epoch, f.slot, &other)))
+	if taken, ok := errors.AsType[*objstore.TakenError](r.err); ok {
+		// Only a seal can be there, or the waiver of an earlier try, once the log has been ended. Anything
+		// else would mean a second writer in our epoch, which is just as good a reason to stop.
+		r.outcome, news = p.sealed()
+		r.waived, r.late = isWaiver(taken.Data), !news
+		return r, true
+	} else if r.err != nil {
+		r.outcome, news = p.failed()
+		return r, news
+	}
+	r.outcome, news = p.taken(in.marker == nil || s.lease.covers(s.clock.Now()))
+	if p.over() {
+		return r, news
+	}
+	r.err = in.marker.ReadMarker(ctx)
+	r.outcome, news = p.markerRead(r.err == nil)
+	return r, news
 }
 
 func (s *sender) finish(r result) {
-	s.tries[r.flight.slot]()
-	delete(s.tries, r.flight.slot)
+	if r.late {
+		s.pipe.fenced = true
+		s.feed.sealed()
+		return
+	}
+	// A store that was not needed for a win is left to finish, which keeps its connection, until dropStragglers.
+	if cancel := s.tries[r.flight.slot]; cancel != nil && (r.outcome != outcomeWon || !s.log.Quick()) {
+		cancel()
+		delete(s.tries, r.flight.slot)
+	}
 	won, failures := s.pipe.won, s.pipe.failures
 	s.pipe.finish(s.clock.Now(), r.flight, r.outcome)
-	r.flight.lost = r.flight.lost && !r.waived // it did land, and may be put back
+	// A segment that was given up did land, and may be put back. One that a log store has refused may be in another.
+	r.flight.lost = r.flight.lost && !r.waived && !s.log.Quick()
 	switch {
 	case r.outcome == outcomeSealed:
 		s.feed.sealed()
 	case s.pipe.won > won:
 		s.log.noteLanded(s.epoch.Number, s.pipe.won)
 		s.lease.renew(s.pipe.wonSent)
+		s.stallAt = never
 		s.report(r.flight)
 		s.pipe.planClosing(s.clock.Now(), r.flight, s.reported == r.flight.last)
 		s.dropStragglers()
-	case s.pipe.failures > max(failures, failuresBeforeBackoff) && !s.pipe.fenced:
+	case s.pipe.failures > max(failures, failuresBeforeBackoff) && !s.pipe.fenced && !s.log.Quick():
 		// This try's outcome is unknown already, so one more copy of it puts nothing new in doubt.
 		s.requests.Go(func() {
 			s.log.Store.SoundCreate(s.ctx, s.log.slotName(s.epoch.Number, r.flight.slot), r.flight.data, r.err)
@@ -243,6 +297,7 @@ func (s *sender) dropStragglers() {
 	for slot, cancel := range s.tries {
 		if slot+s.pipe.window <= s.pipe.won {
 			cancel()
+			delete(s.tries, slot)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type SharedConfig struct {
 	Pace   Pace
 	Clock  clock.Clock
 	Logger *slog.Logger
+	// Stalled is called, again and again, while a quick log cannot win a slot. It must not wait.
+	Stalled func()
 }
 
 // Shared writes a log that carries the groups of many Writers. It sends segments, and
@@ -68,7 +70,11 @@ type win struct {
 func (l Log) NewShared(cfg SharedConfig) *Shared {
 	s := &Shared{changed: make(chan struct{}, 1), lost: make(chan struct{}), departed: make(map[base.DatabaseID]base.Seq)}
 	s.lose = sync.OnceFunc(func() { close(s.lost) })
-	s.sender = newSender(context.Background(), senderConfig{log: l, epoch: cfg.Epoch, feed: s, clock: cfg.Clock, logger: cfg.Logger}, cfg.Pace, 0)
+	sending := senderConfig{log: l, epoch: cfg.Epoch, feed: s, clock: cfg.Clock, logger: cfg.Logger}
+	if l.Quick() {
+		cfg.Pace, sending.stalled = cfg.Pace.inLogStores(), cfg.Stalled
+	}
+	s.sender = newSender(context.Background(), sending, cfg.Pace, 0)
 	// It races out of savings of its own. Its members' together would keep it at its limit for good.
 	s.sender.pipe.pacer.spare = recoverSavings(cfg.Pace, base.Commit{}, cfg.Clock)
 	go s.sender.run()
@@ -76,7 +82,12 @@ func (l Log) NewShared(cfg SharedConfig) *Shared {
 }
 
 // SetPace changes the log's budget from the next segment on.
-func (s *Shared) SetPace(pace Pace) { s.sender.pace.Store(&pace) }
+func (s *Shared) SetPace(pace Pace) {
+	if s.sender.log.Quick() {
+		pace = pace.inLogStores()
+	}
+	s.sender.pace.Store(&pace)
+}
 
 // Changed receives when Advance may return something new.
 func (s *Shared) Changed() <-chan struct{} { return s.changed }
@@ -119,7 +130,11 @@ func (s *Shared) queued() bool {
 
 // payer is the member that has waited longest, so that no member can spend another's savings.
 // A member pays nothing for the segments that the log's own pace allows, and saves all of its base rate.
+// A quick log's base rate is its whole budget, so it pays for itself.
 func (s *Shared) payer() *savings {
+	if s.sender.log.Quick() {
+		return s.sender.pipe.pacer.spare
+	}
 	var saved *savings
 	s.mu.Lock()
 	if len(s.ready) > 0 {

@@ -41,6 +41,9 @@ type route interface {
 // Stay returns the stay that the writer is in.
 func (w *Writer) Stay() Stay { return w.stay.Load().Stay }
 
+// Quick reports whether the log that the writer is in is kept in log stores.
+func (w *Writer) Quick() bool { return w.stay.Load().sender.log.Quick() }
+
 // OwnEpoch returns what a manifest must list before the writer can return to its own
 // log. The slots up to its floor belong to finished stays, once the manifest lists none.
 func (w *Writer) OwnEpoch() Epoch {

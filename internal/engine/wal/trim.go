@@ -2,16 +2,24 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
-const sweepReads = 16
+const (
+	sweepReads    = 16
+	sweepPatience = 3 * time.Second
+)
 
 // Trim deletes the slots of the caller's own epoch above from and up to floor.
 // The floor must be in a manifest that the caller created. That came before any
@@ -21,7 +29,7 @@ func (l Log) Trim(ctx context.Context, epoch base.Epoch, from, floor base.Slot) 
 	for slot := from + 1; slot <= floor; slot++ {
 		names = append(names, l.slotName(epoch, slot))
 	}
-	return l.Store.Delete(ctx, names)
+	return l.askMajority(ctx, func(ctx context.Context, in Log) error { return in.Store.Delete(ctx, names) })
 }
 
 // Sweep deletes the segments of all epochs before end, as their own successors
@@ -45,9 +53,55 @@ func (l Log) Sweep(ctx context.Context, end base.Epoch) error {
 	return nil
 }
 
-// SweepShared is Sweep for a shared log, whose manifest must have recorded that it is
-// collected. It returns how many segments it has deleted.
-func (l Log) SweepShared(ctx context.Context) (deleted int, _ error) {
+// TrimLate deletes the segments of a shared log that have landed, or been missed by Trim, at or
+// below a floor that its writer has recorded. It returns how many it has deleted.
+func (l Log) TrimLate(ctx context.Context, floor base.Slot) (int, error) {
+	var deleted atomic.Int64
+	err := l.askMajority(ctx, func(ctx context.Context, in Log) error {
+		page, err := in.Store.List(ctx, layout.EpochPrefix(l.Lineage.DB, layout.SharedEpoch), "", objstore.MaxBatch)
+		var late []string
+		for _, entry := range page {
+			if entry.Name <= l.slotName(layout.SharedEpoch, floor) {
+				late = append(late, entry.Name)
+			}
+		}
+		deleted.Add(int64(len(late)))
+		return errors.Join(err, in.Store.Delete(ctx, late))
+	})
+	return int(deleted.Load()), err
+}
+
+// SweepShared is Sweep for a shared log, whose manifest must have recorded that it is collected. It returns how many
+// segments it has deleted, and the log stores that it could not finish with. It sweeps each store by itself, since
+// a slot that has a segment in one may have a seal in another.
+func (l Log) SweepShared(ctx context.Context) (deleted int, unswept logstore.Set, _ error) {
+	if !l.Quick() {
+		deleted, err := l.sweepCopy(ctx)
+		return deleted, nil, err
+	}
+	var sweeps sync.WaitGroup
+	var mu sync.Mutex
+	for _, in := range l.copies() {
+		sweeps.Go(func() {
+			// A dead store is given up soon after it last made any progress.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			limit := time.AfterFunc(sweepPatience, cancel)
+			defer limit.Stop()
+			n, err := in.sweepCopy(objstore.WithMovementObserver(objstore.AsHint(ctx), func() { limit.Reset(sweepPatience) }))
+			mu.Lock()
+			defer mu.Unlock()
+			deleted += n
+			if err != nil || ctx.Err() != nil {
+				unswept = append(unswept, in.marker.Ref)
+			}
+		})
+	}
+	sweeps.Wait()
+	return deleted, unswept, context.Cause(ctx)
+}
+
+func (l Log) sweepCopy(ctx context.Context) (deleted int, _ error) {
 	err := l.Store.Walk(ctx, layout.EpochPrefix(l.Lineage.DB, layout.SharedEpoch), func(page []objstore.Entry) (string, error) {
 		n, err := l.deleteSegments(ctx, page, layout.SharedEpoch+1)
 		deleted += n

@@ -36,7 +36,7 @@ const (
 	// With no backlog there is nobody to hold up. So a client that loads alone, as
 	// from a dump, is spared that trip if segments have room for what it compresses to.
 	maxLoneBytes = maxCarriedBytes * 3 / 4
-	// In a shared log there are always others to hold up, and this takes the place of both.
+	// In a shared log there are always others to hold up, and this takes the place of both. A quick log holds them up only briefly.
 	sharedStageBytes = maxMemberBytes / 2
 )
 
@@ -183,9 +183,9 @@ func InChain(ctx context.Context) context.Context { return context.WithValue(ctx
 func (w *Writer) admit(ctx context.Context, payload []byte) (*Entry, error) {
 	e := &Entry{payload: payload, backlogBytes: int64(max(len(payload), minEntryBytes))}
 	stageAbove, loneLimit := int64(stageBytes), maxLoneBytes
-	if w.Stay().Shared() {
+	if s := w.stay.Load(); s.Shared() && !s.sender.log.Quick() {
 		stageAbove, loneLimit = sharedStageBytes, sharedStageBytes
-	} else if len(payload) > minStagedBytes && ctx.Value(inChain{}) != nil {
+	} else if !s.Shared() && len(payload) > minStagedBytes && ctx.Value(inChain{}) != nil {
 		stageAbove, e.chained = maxBacklogBytes/2, true
 	}
 	stage := len(payload) > minStagedBytes && w.backlogBytes.Load()+e.backlogBytes > stageAbove
@@ -300,6 +300,13 @@ func (w *Writer) SetPace(pace Pace) {
 	if s := w.stay.Load(); !s.Shared() {
 		s.sender.pace.Store(&pace)
 	}
+}
+
+// Pace returns the database's budget.
+func (w *Writer) Pace() Pace {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.pace
 }
 
 // Usage returns the writer's counters.
@@ -434,6 +441,8 @@ type Unmerged struct {
 	Floor base.Slot
 	// Finished are the earlier stays that the manifest can then drop.
 	Finished []Stay
+	// FreesLogStores says that one of those is in a quick log, whose stores a successor needs until then.
+	FreesLogStores bool
 	// Unclosed says that the last of Groups is in a log that the writer has left, and so may get no closing segment.
 	Unclosed bool
 	// CaughtUp says that some of Groups were slow to land, and that a later one was not.
@@ -454,6 +463,7 @@ func (w *Writer) Unmerged() Unmerged {
 		// is listed until all that was sent there is archived, acknowledged or not.
 		if s.through <= w.Durable() {
 			u.Finished = append(u.Finished, s.Stay)
+			u.FreesLogStores = u.FreesLogStores || s.sender.log.Quick()
 		}
 		u.Unclosed = len(u.Groups) > 0 && s.through == w.Durable()
 	}

@@ -46,7 +46,7 @@ func (c *logCollector) pass(ctx context.Context, p gc.Policy) (held map[base.Dat
 		return c.held, r, nil
 	}
 	began := c.env.Clock.Now()
-	collector := sharedlog.Collector{Store: c.env.Store, Clock: c.env.Clock, Grace: max(p.Grace, minLogGrace), Linger: p.Retention / 2}
+	collector := sharedlog.Collector{Store: c.env.Store, LogStores: c.env.LogStores, Clock: c.env.Clock, Grace: max(p.Grace, minLogGrace), Linger: p.Retention / 2}
 	if vouched, err := c.env.CheckClock(); !vouched || err != nil {
 		collector.Watched = c.watched
 	}

@@ -44,15 +44,26 @@ func (p printer) sharedSegment(s *wal.Segment) error {
 	for _, end := range s.Ends {
 		p.line("stay %d has unarchived commits up to %d", end.Stay, end.Last)
 	}
-	number := s.Durable
-	for _, g := range s.Groups {
+	return p.parts(s.Groups)
+}
+
+func (p printer) savedTail(object []byte) error {
+	t, err := sharedlog.DecodeTail(object)
+	if err != nil {
+		return err
+	}
+	p.line("tail of quick log %v, up to slot %d", t.Log, t.Last)
+	return p.parts(t.Groups)
+}
+
+func (p printer) parts(groups []wal.Group) error {
+	for _, g := range groups {
 		parts, err := wal.DecodeParts(g)
 		if err != nil {
 			return err
 		}
-		for _, part := range parts {
-			number++
-			p.line("part %d is of database %v, in stay %d", number, part.DB, part.Stay)
+		for i, part := range parts {
+			p.line("part %d is of database %v, in stay %d", int(g.First)+i, part.DB, part.Stay)
 			if err := p.groups([]wal.Group{part.Group}); err != nil {
 				return err
 			}
