@@ -20,6 +20,9 @@ const (
 func (w *world) calm() {
 	w.tell("the faults stop")
 	w.store.SetFaults(simstore.Typical())
+	if w.plan.quick {
+		w.zones.calm()
+	}
 	d := w.dice("calm")
 	for _, t := range w.tenants {
 		w.persist(t, func() *process { return w.process(d.IntN(w.plan.nodes)) }, d, (*client).probe)

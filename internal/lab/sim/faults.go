@@ -53,6 +53,9 @@ func (w *world) storm() {
 	if w.plan.sharing {
 		kinds = slices.Concat(faults, sharingFaults)
 	}
+	if w.plan.quick {
+		kinds = slices.Concat(kinds, quickFaults)
+	}
 	for _, f := range kinds {
 		if d.chance(0.6) {
 			menu = append(menu, slices.Repeat([]fault{f}, f.weight)...)
@@ -181,6 +184,9 @@ func (i *incident) isolate(d time.Duration, meanwhile func()) {
 	i.tell("%s is cut off (%s) for %v", i.victim.name, how, d.Round(ms))
 	healed := time.After(d)
 	i.editWeather(func(f *simstore.Faults) { f.ClientOutages[i.victim.name] = how })
+	if i.plan.quick && i.dice.chance(0.8) {
+		defer i.zones.cut(i.victim, how, 0, 1, 2)()
+	}
 	meanwhile()
 	<-healed
 	i.editWeather(func(f *simstore.Faults) { delete(f.ClientOutages, i.victim.name) })

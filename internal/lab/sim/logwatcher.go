@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/layout"
@@ -23,6 +24,7 @@ func (w *watcher) createdInLogLocked(log base.DatabaseID, name string, data []by
 		if floor, closed := w.frozenFloors[log]; !closed || slot <= floor {
 			w.world.fail("misplaced seal: %s is not above the floor of a closed log", name)
 		}
+	case isSlot && w.isBeyondQuickEndLocked(log, slot): // a store that was never sealed takes it, but it cannot be won
 	case isSlot:
 		for _, part := range w.partsIn(name, data) {
 			if !w.archivedLocked(part) && !w.listedLocked(log, part) {
@@ -49,7 +51,9 @@ func (w *watcher) followLogLocked(name string, data []byte) {
 	if m.State == sharedlog.Closed {
 		w.frozenFloors[m.Log] = m.Floor
 	}
-	if m.State == sharedlog.Ended && last.State != m.State {
+	if m.State == sharedlog.Ended && len(m.Stores) > 0 {
+		w.checkEndLocked(m)
+	} else if m.State == sharedlog.Ended && last.State != m.State {
 		w.maybeGiveUpLocked(m.Log, wal.Epoch{Number: layout.SharedEpoch, Floor: m.Floor, Last: m.Last})
 	}
 	if m.State != last.State {
@@ -68,9 +72,12 @@ func (w *watcher) mayDeleteFromLogLocked(log base.DatabaseID, name string, data 
 	}
 	_, slot, isSlot := layout.ParseSlot(log, name)
 	if !isSlot {
-		return (name == layout.LogIndexEntry(log) || name == layout.LogDigest(log)) && m.State == sharedlog.Collected
+		return (name == layout.LogIndexEntry(log) || name == layout.LogDigest(log) || strings.HasPrefix(name, layout.LogTailPrefix(log))) && m.State == sharedlog.Collected
 	}
 	unarchived := func(part wal.Part) bool { return !w.archivedLocked(part) }
+	if w.isBeyondQuickEndLocked(log, slot) {
+		return m.State == sharedlog.Collected
+	}
 	return slot <= m.Floor && (wal.IsSeal(data) || !slices.ContainsFunc(w.partsIn(name, data), unarchived))
 }
 
@@ -105,7 +112,9 @@ func (w *watcher) countStays(last, next []wal.Epoch, claim bool) {
 		return
 	}
 	kind := func(e wal.Epoch) string {
-		if e.Stay.Shared() {
+		if e.Stay.Shared() && len(w.logs[e.Stay.Log].Stores) > 0 {
+			return "quick"
+		} else if e.Stay.Shared() {
 			return "shared"
 		}
 		return "own"

@@ -32,6 +32,8 @@ type plan struct {
 	clocks       clocks
 	// sharing gives every process a shared log, and adds the faults of sharing.go.
 	sharing bool
+	// quick gives the cluster log stores, and adds the faults of quicklog.go.
+	quick bool
 	// replicas adds standbys, and has clients read from them.
 	replicas bool
 

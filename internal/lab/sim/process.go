@@ -18,11 +18,11 @@ import (
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
-// process is one life of a node, from its start to its crash. It is the
-// objstore.Bucket of the engine inside it, and so stands between that engine and
-// the store.
+// process is one life of a node, from its start to its crash. It stands
+// between the engine inside it and each store: see route.
 //
 // Goroutines cannot be frozen from outside. A pause instead stops each one where
 // it next touches the world: before a request, before its reply, and between any
@@ -34,7 +34,6 @@ type process struct {
 	clock machineClock
 	rate  float64 // of its monotonic time
 	env   *db.Env
-	store objstore.Bucket
 	// sendsLate lets out the requests that were given up during a pause, as if
 	// they had been in the socket's buffer already.
 	sendsLate bool
@@ -92,15 +91,16 @@ func (w *world) process(node int) *process {
 func (w *world) start(name, disk string) *process {
 	d := w.dice(name)
 	machine, rate := w.plan.clocks.draw(d)
-	p := &process{world: w, name: name, disk: disk, clock: machine, rate: rate, store: w.store.Bucket(name), sendsLate: d.chance(0.5)}
+	p := &process{world: w, name: name, disk: disk, clock: machine, rate: rate, sendsLate: d.chance(0.5)}
+	var store objstore.Bucket = w.store.Bucket(name)
 	habit := oneOf(w.dice("dates"), simstore.S3, simstore.S3, simstore.GCS, simstore.Azure)
 	if w.plan.clocks == checked && habit == simstore.Azure { // one of its dates spans all of clock.MaxError, and so cannot hold a wrong clock to that
 		habit = simstore.GCS
 	}
 	if c, ok := machine.(*ntpClock); ok {
-		p.store = simstore.Dated{Bucket: p.store, Now: c.dates.Wall, Habit: habit}
+		store = simstore.Dated{Bucket: store, Now: c.dates.Wall, Habit: habit}
 	} else if w.plan.clocks != unchecked {
-		p.store = simstore.Dated{Bucket: p.store, Now: time.Now, Habit: habit}
+		store = simstore.Dated{Bucket: store, Now: time.Now, Habit: habit}
 	}
 	p.ctx, p.kill = context.WithCancel(context.Background())
 	pages, err := cache.New(cache.Config{
@@ -113,9 +113,13 @@ func (w *world) start(name, disk string) *process {
 	if w.plan.sharing {
 		sharing = drawSharing(d)
 	}
+	var logStores *logstore.Pool
+	if w.plan.quick {
+		logStores = w.zones.poolFor(p, d.Uint64())
+	}
 	p.env = db.NewEnv(db.EnvConfig{
-		Sharing: sharing,
-		Store:   objstore.NewClient(p, objstore.Config{Seed: d.Uint64(), Clock: p.clock, RacedReads: objstore.DefaultRacedReads}), Cache: pages, Owner: name,
+		Sharing: sharing, LogStores: logStores,
+		Store: objstore.NewClient(route{p, store}, objstore.Config{Seed: d.Uint64(), Clock: p.clock, RacedReads: objstore.DefaultRacedReads}), Cache: pages, Owner: name,
 		MemtableBytes: oneOf[int64](d, 256<<10, 64<<20), UploadBytes: oneOf[int64](d, 8<<10, 64<<20),
 		Logger: slog.New(slog.NewTextHandler(complaints{p}, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
@@ -128,6 +132,10 @@ func (w *world) start(name, disk string) *process {
 		p.work.Wait()
 		pages.Close()
 		p.env.Store.Close()
+		if logStores != nil {
+			w.count("quick logs: stalled", int(logs.Stalled))
+			logStores.Close()
+		}
 	})
 	return p
 }
@@ -224,7 +232,13 @@ func (p *process) request(ctx context.Context, kind string, send func(context.Co
 	return err
 }
 
-func (p *process) Create(ctx context.Context, name string, data []byte) error {
+// route is the objstore.Bucket by which a process reaches one store.
+type route struct {
+	*process
+	store objstore.Bucket
+}
+
+func (p route) Create(ctx context.Context, name string, data []byte) error {
 	kind := kindOf(name)
 	if wal.IsSeal(data) {
 		kind = "seal"
@@ -235,7 +249,7 @@ func (p *process) Create(ctx context.Context, name string, data []byte) error {
 	return p.request(ctx, kind, func(ctx context.Context) error { return p.store.Create(ctx, name, data) })
 }
 
-func (p *process) Get(ctx context.Context, name string, r objstore.Range) (data []byte, err error) {
+func (p route) Get(ctx context.Context, name string, r objstore.Range) (data []byte, err error) {
 	err = p.request(ctx, "get", func(ctx context.Context) error {
 		data, err = p.store.Get(ctx, name, r)
 		return err
@@ -243,7 +257,7 @@ func (p *process) Get(ctx context.Context, name string, r objstore.Range) (data 
 	return data, err
 }
 
-func (p *process) List(ctx context.Context, prefix, after string, limit int) (entries []objstore.Entry, err error) {
+func (p route) List(ctx context.Context, prefix, after string, limit int) (entries []objstore.Entry, err error) {
 	err = p.request(ctx, "list", func(ctx context.Context) error {
 		entries, err = p.store.List(ctx, prefix, after, limit)
 		return err
@@ -251,7 +265,7 @@ func (p *process) List(ctx context.Context, prefix, after string, limit int) (en
 	return entries, err
 }
 
-func (p *process) Delete(ctx context.Context, names []string) error {
+func (p route) Delete(ctx context.Context, names []string) error {
 	return p.request(ctx, "delete", func(ctx context.Context) error { return p.store.Delete(ctx, names) })
 }
 

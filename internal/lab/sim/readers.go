@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sort"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/wal"
 )
 
 // restored is a copy of a tenant as of a time, which the audit holds against the model.
@@ -81,7 +83,7 @@ func (i *incident) peek() {
 		i.mu.Lock()
 		defer i.mu.Unlock()
 		i.tenant.peeks = append(i.tenant.peeks, peeked{last, all})
-	case ctx.Err() == nil && (!base.IsCorruption(err) || i.objects.isNewest(m)):
+	case ctx.Err() == nil && !errors.Is(err, wal.ErrLogStores) && (!base.IsCorruption(err) || i.objects.isNewest(m)):
 		i.fail("unexpected error: peeking at %s on %s: %v", i.tenant.name, p.name, err)
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -76,7 +77,7 @@ func (w *world) residents(p *process) (found []*instance) {
 // flip asks a database to leave the kind of log that it is in.
 func (in *instance) flip() {
 	choice, to := db.LogShared, "a shared log"
-	if in.db.Stats().SharedLog {
+	if s := in.db.Stats(); s.SharedLog && !s.PrivateLog {
 		choice, to = db.LogOwn, "its own log"
 	}
 	in.world.tell("%s is to move %s to %s", in.name, in.tenant.name, to)
@@ -258,8 +259,8 @@ func (w *world) collectOn(p *process, grace time.Duration) {
 	w.tell("%s collects logs", p.name)
 	ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
 	defer cancel()
-	_, err := sharedlog.Collector{Store: p.env.Store, Clock: p.env.Clock, Grace: grace, Linger: collectorLinger}.Pass(ctx)
-	if err != nil && ctx.Err() == nil {
+	_, err := sharedlog.Collector{Store: p.env.Store, LogStores: p.env.LogStores, Clock: p.env.Clock, Grace: grace, Linger: collectorLinger}.Pass(ctx)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, wal.ErrLogStores) {
 		w.fail("unexpected error: collecting logs on %s: %v", p.name, err)
 	}
 }
@@ -274,6 +275,9 @@ func (w *world) checkLogsAreCollected() {
 	}
 	p.crash()
 	w.running.Wait()
+	if w.plan.quick {
+		w.zones.checkSwept()
+	}
 	for _, entry := range w.objects.all(layout.SharedLogs) {
 		if kindOf(entry.Name) != "log manifest" && !wal.LooksSealed(entry) && !w.objects.isWaiver(entry.Name) {
 			w.fail("leak: %s outlives its log", entry.Name)

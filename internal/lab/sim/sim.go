@@ -45,6 +45,7 @@ type world struct {
 	began   time.Time
 	objects *watcher
 	store   *simstore.Store
+	zones   *zones // nil unless the plan has log stores
 	tenants []*tenant
 
 	faults  sync.WaitGroup // the faults that have not yet healed
@@ -84,6 +85,8 @@ const (
 	WrongDates
 	// Replicas plans have standbys that answer reads (replicas.go).
 	Replicas
+	// QuickLogs plans are those of SharedLogs with three log stores (quicklog.go).
+	QuickLogs
 )
 
 // Run simulates one seed. Call it inside a synctest bubble. It keeps disk caches in dir.
@@ -93,6 +96,9 @@ func Run(seed uint64, variant Variant, dir string) Report {
 	switch variant {
 	case SharedLogs:
 		w.plan = w.plan.shared(w.dice("shared plan"))
+	case QuickLogs:
+		w.plan = w.plan.shared(w.dice("shared plan"))
+		w.plan.quick = true
 	case WrongDates:
 		w.plan.clocks = synchronised
 	case Replicas:
@@ -105,6 +111,10 @@ func Run(seed uint64, variant Variant, dir string) Report {
 	w.objects = newWatcher(w)
 	w.store = simstore.New(w.objects, seed)
 	defer w.store.Close()
+	if w.plan.quick {
+		w.zones = newZones(w)
+		defer w.zones.close()
+	}
 
 	w.createTenants()
 	w.storm()

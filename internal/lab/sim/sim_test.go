@@ -30,6 +30,10 @@ func TestSharedLogs(t *testing.T) {
 	simulate(t, SharedLogs, cmp.Or(*seeds, 50), slices.Concat(mustHappen, mustHappenWithSharing))
 }
 
+func TestQuickLogs(t *testing.T) {
+	simulate(t, QuickLogs, cmp.Or(*seeds, 30), mustHappenWithLogStores)
+}
+
 func TestPredictedWrites(t *testing.T) {
 	simulate(t, PredictedWrites, cmp.Or(*seeds, 8), []string{"transactions: predicted writes", "transactions: broke the counter's trend"})
 }
@@ -91,6 +95,12 @@ var mustHappenWithSharing = []string{
 	"moves: own to shared", "moves: shared to own", "moves: shared to shared", "claims: of a member", "claims: during a move",
 	"shared logs: floor raised", "shared logs: lost", "shared logs: retired", "shared logs: collected when open",
 	"shared logs: collected when ended", "shared logs: digests", "trapped at: log manifest", "restores", "peeks",
+}
+
+var mustHappenWithLogStores = []string{
+	"moves: own to quick", "moves: quick to own", "moves: quick to quick", "moves: quick to shared", "moves: shared to quick", "claims: during a move",
+	"quick logs: stalled", "quick logs: wins in two stores", "quick logs: ended in two stores", "quick logs: segments in place of forgotten seals",
+	"shared logs: collected when open", "shared logs: collected when ended", "ops: unknown, and applied", "ops: sent to a zombie", "peeks",
 }
 
 func runSeed(t *testing.T, seed uint64, variant Variant) (report Report) {

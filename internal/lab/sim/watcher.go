@@ -27,13 +27,14 @@ type watcher struct {
 	// These are by shared log: its newest manifest, and its floor when it was closed.
 	logs         map[base.DatabaseID]*sharedlog.Manifest
 	frozenFloors map[base.DatabaseID]base.Slot
+	logStores    map[string]*storeWatcher // by URL
 }
 
 func newWatcher(w *world) *watcher {
 	return &watcher{
 		Memory: simstore.NewMemory(), world: w,
 		newest: map[base.DatabaseID]*manifest.Manifest{}, deleted: map[string]bool{}, givenUp: map[string][]byte{},
-		logs: map[base.DatabaseID]*sharedlog.Manifest{}, frozenFloors: map[base.DatabaseID]base.Slot{},
+		logs: map[base.DatabaseID]*sharedlog.Manifest{}, frozenFloors: map[base.DatabaseID]base.Slot{}, logStores: map[string]*storeWatcher{},
 	}
 }
 

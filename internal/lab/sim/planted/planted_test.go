@@ -4,6 +4,7 @@
 //	# What the bug is.
 //	sim REGEXP           the simulation must report a failure that matches
 //	shared REGEXP        so must the simulation with shared logs
+//	quick REGEXP         so must the simulation with log stores
 //	predicted REGEXP     so must the simulation with predicted writes
 //	replicas REGEXP      so must the simulation with replicas
 //	seasons REGEXP       so must the simulation of history
@@ -188,8 +189,8 @@ func parse(t *testing.T, path string) bug {
 	for line := range strings.Lines(readFile(t, path)) {
 		switch verb, rest, _ := strings.Cut(strings.TrimSpace(line), " "); {
 		case verb == "" || verb == "#":
-		case verb == "sim" || verb == "shared" || verb == "predicted" || verb == "replicas":
-			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs", "predicted": "TestPredictedWrites", "replicas": "TestReplicas"}[verb]
+		case verb == "sim" || verb == "shared" || verb == "quick" || verb == "predicted" || verb == "replicas":
+			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs", "quick": "TestQuickLogs", "predicted": "TestPredictedWrites", "replicas": "TestReplicas"}[verb]
 			flags := []string{fmt.Sprint("-seeds=", seeds), "-test.cpu=4", "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, search("lab/sim", test, `seed \d+ failed.*\n.*`, flags...))
 		case verb == "seasons":
