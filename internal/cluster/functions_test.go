@@ -5,15 +5,16 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // begun counts the calls of HAS_BEGUN(), which show that a statement is running, and not just being planned.
 var begun atomic.Int64
 
 func init() {
-	expr.Define(&expr.Function{Name: "has_begun", Result: expr.ReturnsText(1), Traits: expr.Varies, Eval: func(*expr.Arguments) any {
+	expr.Define(&expr.Function{Name: "has_begun", Result: expr.ReturnsText(1), Traits: expr.Varies, Eval: func(*expr.Arguments) value.Value {
 		begun.Add(1)
-		return ""
+		return value.Text("")
 	}})
 }
 

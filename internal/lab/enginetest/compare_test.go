@@ -72,7 +72,7 @@ func (c comparison) text(v any, t sql.Type) string {
 	if _, isOK := v.(types.OkResult); v == nil || isOK {
 		return fmt.Sprint(v)
 	}
-	text, err := expr.Text(c.env, v, t)
+	text, err := expr.TextBoxed(c.env, v, t)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -54,6 +54,6 @@ func valueOf(literal parse.Literal, text sql.Type) (any, sql.Type, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	v, _ := expr.Constant(e)
-	return v, e.Type(), nil
+	v, err := expr.EvalBoxed(&expr.Env{}, e)
+	return v, e.Type(), err
 }

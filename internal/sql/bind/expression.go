@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // scalar binds an expression that has one value.
@@ -144,7 +145,7 @@ func (b *binder) isNullOrZeroDate(s *scope, ast *sqlparser.IsExpr) expr.Expr {
 		return nil
 	}
 	date := b.use(s, c)
-	return expr.AnyOf(&expr.IsNull{Operand: date}, must(b.build.Compare(expr.NullSafeEqual, date, &expr.Literal{Value: types.ZeroTime, T: c.T})))
+	return expr.AnyOf(&expr.IsNull{Operand: date}, must(b.build.Compare(expr.NullSafeEqual, date, &expr.Literal{Value: value.Time(types.ZeroTime), T: c.T})))
 }
 
 func nullable(c *expr.Column) *expr.Column {

@@ -257,7 +257,7 @@ func (b *binder) moment(s *scope, asOf *sqlparser.AsOf) any {
 		}
 		return nil
 	}).Eval(env))
-	if v == nil {
+	if v.IsNull() {
 		return "NULL"
 	}
 	return must(expr.Text(env, v, e.Type()))

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var countType = types.Int64
@@ -248,7 +249,7 @@ func (b *binder) groupingFunction(s *scope, args sqlparser.SelectExprs) expr.Exp
 	return bits
 }
 
-func integer(n int) expr.Expr { return &expr.Literal{Value: int64(n), T: countType} }
+func integer(n int) expr.Expr { return &expr.Literal{Value: value.Int(int64(n)), T: countType} }
 
 // afterGrouping points at every expression of a block that is evaluated on groups.
 func (q *block) afterGrouping(having *expr.Expr, order []plan.SortKey) (all []*expr.Expr) {

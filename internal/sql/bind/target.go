@@ -200,7 +200,7 @@ func (b *binder) defaultOf(s *scope, name *sqlparser.ColName) expr.Expr {
 	case value != nil:
 		return b.build.Cast(value, c.T, c.name)
 	case c.table != nil && c.table.Schema().Columns[c.ordinal].AutoIncrement:
-		return &expr.Literal{Value: int64(0), T: types.Int64}
+		return must(expr.Number("0"))
 	case c.table == nil || !c.table.Schema().Columns[c.ordinal].Nullable || c.table.Schema().Columns[c.ordinal].NoDefault:
 		fail(sqlerr.NoDefault.New("Field '%s' doesn't have a default value", c.name))
 	}

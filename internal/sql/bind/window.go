@@ -202,7 +202,7 @@ func (b *binder) frameBound(s *scope, ast *sqlparser.FrameBound, byRange bool, o
 	if number, ok := distance.(*sqlparser.SQLVal); !ok || len(number.Val) > 0 && number.Val[0] == '-' {
 		fail(errRangeDistance)
 	} else if p := b.contexts.paramOf(distance); p != nil {
-		if v, _ := expr.Constant(b.build.Mention(p)); v == nil || expr.Approximate(v, p.T) < 0 {
+		if v, _ := expr.Constant(b.build.Mention(p)); v.IsNull() || expr.Approximate(v, p.T) < 0 {
 			fail(errRangeDistance)
 		}
 	}

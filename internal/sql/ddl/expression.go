@@ -324,7 +324,7 @@ func (e *edit) asSent(c *catalog.Column, ast sqlparser.Expr) sqlparser.Expr {
 // literalDefault returns the text of the value that the column would store for a literal.
 func (e *edit) literalDefault(c *catalog.Column, ast sqlparser.Expr, invalid error) string {
 	t, env, literal := must(c.Type.SQL()), &expr.Env{Ctx: e.ctx}, e.bind(ast)
-	v := must(literal.Eval(env))
+	v := must(expr.EvalBoxed(env, literal))
 	if text, isText := v.(string); isText && (types.IsTextBlob(t) || types.IsJSON(t) && json.Valid([]byte(text))) {
 		return "(" + sqlparser.String(sqlparser.NewStrVal([]byte(text))) + ")" // MariaDB and release 0.1.0 need no parentheses
 	} else if _, isBytes := v.([]byte); types.IsTextBlob(t) && !isBytes || types.IsJSON(t) || types.IsGeometry(t) { // release 0.1.0 took bytes, and dumps them
@@ -344,7 +344,7 @@ func (e *edit) literalDefault(c *catalog.Column, ast sqlparser.Expr, invalid err
 	if types.IsBit(t) {
 		return fmt.Sprint(v)
 	}
-	switch text := must(expr.Text(env, v, t)); {
+	switch text := must(expr.TextBoxed(env, v, t)); {
 	case types.IsNumber(t) || types.IsYear(t):
 		return text
 	case types.IsBinaryType(t) && text != "":

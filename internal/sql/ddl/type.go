@@ -225,7 +225,7 @@ func (e *edit) convertDefaults() {
 			continue
 		}
 		ast, invalid := must(bind.ParseExpression(c.Default)), errInvalidDefault.New("Invalid default value for '%s'", c.Name)
-		if text, ok := must(e.bind(ast).Eval(&expr.Env{Ctx: e.ctx})).(string); ok && types.IsBinaryType(must(c.Type.SQL())) {
+		if text, ok := must(expr.EvalBoxed(&expr.Env{Ctx: e.ctx}, e.bind(ast))).(string); ok && types.IsBinaryType(must(c.Type.SQL())) {
 			raw := expr.EncodeIn(charsetOf(&e.from.Columns[old]), text)
 			c.Default = e.literalDefault(c, sqlparser.NewHexVal(hex.AppendEncode(nil, []byte(raw))), invalid)
 		} else {

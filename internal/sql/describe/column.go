@@ -281,13 +281,13 @@ func (c column) constant(ctx *sql.Context) (string, error) {
 		return "", err
 	}
 	env := &expr.Env{Ctx: ctx}
-	v, err := e.Eval(env)
+	v, err := expr.EvalBoxed(env, e)
 	if err != nil || v == nil {
 		return "", err
 	}
-	stored, misfit := expr.Store(env, v, e.Type(), c.t)
+	stored, misfit := expr.StoreBoxed(env, v, e.Type(), c.t)
 	if misfit != nil { // such as a zero date, which the session's sql_mode forbids
-		return expr.Text(env, v, e.Type())
+		return expr.TextBoxed(env, v, e.Type())
 	}
 	if instant, ok := stored.(time.Time); ok && c.t.Type() == sqltypes.Timestamp && zone.Of(ctx) != nil {
 		stored = zone.Of(ctx).Show(instant)
@@ -295,7 +295,7 @@ func (c column) constant(ctx *sql.Context) (string, error) {
 	if bits, ok := stored.(uint64); ok && c.t.Type() == sqltypes.Bit {
 		return fmt.Sprintf("b'%b'", bits), nil
 	}
-	text, err := expr.Text(env, stored, c.t)
+	text, err := expr.TextBoxed(env, stored, c.t)
 	return PaddingOf(c.field(ctx)).Pad(text, c.t.Type()), err
 }
 

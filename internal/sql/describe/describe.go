@@ -19,6 +19,8 @@ import (
 	"slices"
 	"strings"
 
+	stored "github.com/varvedb/varve/internal/sql/row"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -179,7 +181,7 @@ func (t *table) read(env *expr.Env, scan *plan.Scan, screens []screen, yield fun
 			if n, ok := v.(int); ok {
 				v = int64(n)
 			}
-			env.Columns[c.ID] = v
+			env.Columns[c.ID] = stored.Unbox(v)
 		}
 		return yield()
 	})
@@ -206,7 +208,7 @@ func selectionOf(env *expr.Env, scan *plan.Scan) (selection, error) {
 					continue
 				}
 				for _, point := range r.Equal[part] {
-					v, err := point.Value.Eval(env)
+					v, err := expr.EvalBoxed(env, point.Value)
 					if err != nil {
 						return selection{}, err
 					}

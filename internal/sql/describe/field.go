@@ -2,7 +2,6 @@ package describe
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"time"
 
@@ -50,8 +49,8 @@ func markComputed(field *querypb.Field, c *expr.Column) {
 	if sqltypes.IsText(field.Type) || sqltypes.IsBinary(field.Type) {
 		field.Decimals = AnyDecimals
 	}
-	if literal, ok := c.Of.(*expr.Literal); ok && sqltypes.IsIntegral(field.Type) && literal.Value != nil {
-		field.ColumnLength = uint32(len(fmt.Sprint(literal.Value)))
+	if literal, ok := c.Of.(*expr.Literal); ok && sqltypes.IsIntegral(field.Type) && !literal.Value.IsNull() {
+		field.ColumnLength = uint32(len(literal.Value.String()))
 	} else if expr.IsCondition(c.Of) {
 		field.ColumnLength = 1
 	} else if field.Type == sqltypes.Int8 && c.Computed {

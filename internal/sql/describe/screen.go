@@ -5,6 +5,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	stored "github.com/varvedb/varve/internal/sql/row"
 )
 
 // screen is a condition that reads nothing but a column that names the database, such as
@@ -38,7 +39,7 @@ func (t *table) Screen(scan *plan.Scan, conditions []expr.Expr) func(*expr.Env, 
 func (s screen) rulesOut(env *expr.Env, database string) bool {
 	quiet := env.Quiet()
 	for _, value := range []any{database, nil} {
-		quiet.Columns[s.column] = value
+		quiet.Columns[s.column] = stored.Unbox(value)
 		holds, err := expr.Holds(quiet, s.condition)
 		if holds || err != nil {
 			return false

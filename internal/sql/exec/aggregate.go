@@ -5,6 +5,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 type aggregateCall struct {
@@ -37,7 +38,7 @@ type aggregator struct {
 	accumulators []expr.Accumulator // of each group in turn
 	distinct     []*keySet          // for each call that needs one
 	ordered      []*sorter
-	row          []any
+	row          []value.Value
 	key          []byte
 }
 
@@ -81,11 +82,11 @@ func (a *aggregator) add(group int) (err error) {
 
 func (a *aggregator) sift(i, group int) (err error) {
 	call := &a.calls[i]
-	a.key, a.row = binary.BigEndian.AppendUint32(a.key[:0], uint32(group)), append(a.row, group, nil)
+	a.key, a.row = binary.BigEndian.AppendUint32(a.key[:0], uint32(group)), append(a.row, value.Int(int64(group)), value.Null)
 	numberBytes := len(a.key)
 	if call.orderBy != nil {
 		a.key, err = call.orderBy.append(a.x, a.key)
-		a.row[len(a.row)-1] = string(a.key)
+		a.row[len(a.row)-1] = value.Text(string(a.key))
 	}
 	if call.Distinct && err == nil {
 		a.key, err = appendKeys(a.x, a.key[:numberBytes], call.distinctBy, a.row)
@@ -103,19 +104,19 @@ func (a *aggregator) sift(i, group int) (err error) {
 }
 
 // pass takes a row that is known to be distinct.
-func (a *aggregator) pass(i int, row []any) error {
+func (a *aggregator) pass(i int, row []value.Value) error {
 	args := len(row) - 2
-	if sortKey, ok := row[args+1].(string); ok {
-		return a.ordered[i].add([]byte(sortKey), row[:args+1])
+	if sortKey := row[args+1]; !sortKey.IsNull() {
+		return a.ordered[i].add(sortKey.Bytes(), row[:args+1])
 	}
-	return a.accumulate(i, row[args].(int), row[:args])
+	return a.accumulate(i, int(row[args].Int()), row[:args])
 }
 
-func (a *aggregator) accumulate(i, group int, args []any) error {
+func (a *aggregator) accumulate(i, group int, args []value.Value) error {
 	return accumulate(&a.memory, a.accumulators[group*len(a.calls)+i], args)
 }
 
-func accumulate(memory *charge, accumulator expr.Accumulator, args []any) error {
+func accumulate(memory *charge, accumulator expr.Accumulator, args []value.Value) error {
 	before := accumulator.Bytes()
 	if err := accumulator.Add(memory.x.Env, args); err != nil {
 		return err
@@ -130,11 +131,11 @@ func accumulate(memory *charge, accumulator expr.Accumulator, args []any) error 
 func (a *aggregator) finish() (err error) {
 	for i := 0; i < len(a.calls) && err == nil; i++ {
 		if a.distinct[i] != nil {
-			err = a.distinct[i].finish(a.ordered[i] != nil, func(_ []byte, row []any) error { return a.pass(i, row) })
+			err = a.distinct[i].finish(a.ordered[i] != nil, func(_ []byte, row []value.Value) error { return a.pass(i, row) })
 		}
 		if a.ordered[i] != nil && err == nil {
 			args := len(a.calls[i].Args)
-			err = a.ordered[i].each(func(_ []byte, row []any) error { return a.accumulate(i, row[args].(int), row[:args]) })
+			err = a.ordered[i].each(func(_ []byte, row []value.Value) error { return a.accumulate(i, int(row[args].Int()), row[:args]) })
 		}
 	}
 	return err

@@ -16,8 +16,6 @@ type compiler struct {
 	ctes      map[*plan.CTE]*cte
 	err       error // the first
 
-	scansDocuments bool
-
 	// These are nil unless the statement writes: see doubt.go.
 	doubts  map[plan.Node]doubting
 	doubtOf map[expr.ColumnID]expr.ColumnID // by computed column
@@ -44,8 +42,6 @@ func (c *compiler) compile(n plan.Node, above plan.ColumnSet) operator {
 	defer func(repeated, limited bool) { c.repeated, c.limited = repeated, limited }(c.repeated, c.limited)
 	if with, ok := n.(*plan.With); ok {
 		c.declare(with)
-	} else if scan, ok := n.(*plan.Scan); ok && readsDocuments(scan) {
-		c.scansDocuments = true
 	}
 	below := above
 	for _, e := range n.Exprs() {

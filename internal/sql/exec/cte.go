@@ -8,6 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var errRecursionTooDeep = sqlerr.Code{Number: 3636, State: "HY000"}
@@ -95,7 +96,7 @@ func (c *compiler) cteScan(n *plan.CTEScan) operator {
 				return err
 			}
 		}
-		return state.rows.between(start, min(end, state.rows.count), func(row []any) error {
+		return state.rows.between(start, min(end, state.rows.count), func(row []value.Value) error {
 			columns(n.Columns).restore(x, row)
 			return yield()
 		})
@@ -120,7 +121,7 @@ type recursion struct {
 	seen    *keySet
 	decided int // the rows before this position have their keys in memory
 	key     []byte
-	row     []any
+	row     []value.Value
 }
 
 func (t *cte) compute(x *execution, state *cteState) (err error) {
@@ -155,7 +156,7 @@ func maxRecursionDepth(ctx *sql.Context) int64 {
 // round runs some of the branches.
 func (r *recursion) round(from, to int) error {
 	if r.seen.postponed != nil { // which has forgotten the keys that it could not hold
-		err := r.rows.between(r.decided, r.rows.count, func(row []any) error {
+		err := r.rows.between(r.decided, r.rows.count, func(row []value.Value) error {
 			if err := r.makeKey(row); err != nil {
 				return err
 			}
@@ -170,7 +171,7 @@ func (r *recursion) round(from, to int) error {
 			return err
 		}
 	}
-	return r.seen.finish(true, func(_ []byte, row []any) error { return r.add(row) })
+	return r.seen.finish(true, func(_ []byte, row []value.Value) error { return r.add(row) })
 }
 
 func (r *recursion) offer(values []expr.Expr) (err error) {
@@ -190,12 +191,12 @@ func (r *recursion) offer(values []expr.Expr) (err error) {
 	return r.add(r.row)
 }
 
-func (r *recursion) makeKey(row []any) (err error) {
+func (r *recursion) makeKey(row []value.Value) (err error) {
 	r.key, err = appendKeys(r.x, r.key[:0], r.orders, row)
 	return err
 }
 
-func (r *recursion) add(row []any) error {
+func (r *recursion) add(row []value.Value) error {
 	if err := r.rows.Add(row); err != nil || r.rows.count < r.most {
 		return err
 	}

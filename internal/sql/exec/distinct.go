@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // keySet passes the first row for each key. It decides at once while its keys fit in memory.
@@ -18,7 +19,7 @@ type keySet struct {
 func newKeySet(x *execution) *keySet { return &keySet{memory: charge{x: x}} }
 
 // admit reports whether a row is known to be the first with its key. It may append to row.
-func (s *keySet) admit(key []byte, row []any) (first bool, err error) {
+func (s *keySet) admit(key []byte, row []value.Value) (first bool, err error) {
 	if _, seen := s.seen[string(key)]; seen {
 		return false, nil
 	}
@@ -37,17 +38,17 @@ func (s *keySet) admit(key []byte, row []any) (first bool, err error) {
 		s.postponed = newSorter(s.memory.x, len(row)+1)
 	}
 	s.rows++
-	return false, s.postponed.add(key, append(row, s.rows))
+	return false, s.postponed.add(key, append(row, value.Int(s.rows)))
 }
 
 // exclude keeps out the later rows with a key that an earlier finish has passed.
 func (s *keySet) exclude(key []byte) error {
-	return s.postponed.add(key, make([]any, s.postponed.width))
+	return s.postponed.add(key, make([]value.Value, s.postponed.width))
 }
 
 // finish visits the rows that were put off and are the first with their keys,
 // in the order that they came if that matters. It forgets their keys.
-func (s *keySet) finish(ordered bool, visit func(key []byte, row []any) error) error {
+func (s *keySet) finish(ordered bool, visit func(key []byte, row []value.Value) error) error {
 	if s.postponed == nil {
 		return nil
 	}
@@ -56,12 +57,12 @@ func (s *keySet) finish(ordered bool, visit func(key []byte, row []any) error) e
 	inOrder := newSorter(s.memory.x, width)
 	defer inOrder.close()
 	var runs keyRuns
-	err := s.postponed.each(func(key []byte, row []any) error {
+	err := s.postponed.each(func(key []byte, row []value.Value) error {
 		switch {
-		case !runs.begins(key) || row[width] == nil:
+		case !runs.begins(key) || row[width].IsNull():
 			return nil
 		case ordered:
-			return inOrder.add(binary.BigEndian.AppendUint64(nil, uint64(row[width].(int64))), row[:width])
+			return inOrder.add(binary.BigEndian.AppendUint64(nil, uint64(row[width].Int())), row[:width])
 		}
 		return visit(key, row[:width])
 	})
@@ -87,7 +88,7 @@ func (c *compiler) distinct(n *plan.Distinct, above plan.ColumnSet) operator {
 		set := newKeySet(x)
 		defer set.close()
 		var key []byte
-		row := make([]any, 0, len(kept)+1)
+		row := make([]value.Value, 0, len(kept)+1)
 		err := input(x, func() (err error) {
 			key, err = keys.append(x, key[:0])
 			if err != nil {

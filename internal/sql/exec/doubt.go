@@ -1,11 +1,11 @@
 package exec
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // A bad value in a condition, such as a division by zero, fails a strict write only if no other condition rejects the row.
@@ -110,29 +110,29 @@ func (c *compiler) testOf(n plan.Node) test {
 	return t
 }
 
-func firstDoubt(x *execution, among columns) any {
+func firstDoubt(x *execution, among columns) value.Value {
 	for _, id := range among {
-		if doubt := x.Columns[id]; doubt != nil {
+		if doubt := x.Columns[id]; !doubt.IsNull() {
 			return doubt
 		}
 	}
-	return nil
+	return value.Null
 }
 
 func (t *test) passes(x *execution) (bool, error) {
 	if t.own == 0 {
 		return allHold(x, t.conditions)
 	}
-	var first any
+	var first value.Value
 	for i, condition := range t.conditions {
 		holds, doubt, err := expr.HoldsOrDoubts(x.Env, condition)
-		if doubt = cmp.Or(doubt, firstDoubt(x, t.inherited[i])); err != nil || !holds && doubt == nil {
+		if doubt = either(doubt, firstDoubt(x, t.inherited[i])); err != nil || !holds && doubt.IsNull() {
 			return false, err
 		}
-		first = cmp.Or(first, doubt)
+		first = either(first, doubt)
 	}
 	x.Columns[t.own] = first
-	if doubt := firstDoubt(x, t.settled); doubt != nil {
+	if doubt := firstDoubt(x, t.settled); !doubt.IsNull() {
 		return false, expr.ErrorOfDoubt(doubt)
 	}
 	return true, nil
@@ -141,14 +141,14 @@ func (t *test) passes(x *execution) (bool, error) {
 // compute gives a row the columns of a Project. A view's are computed before a join has chosen its rows.
 func (d *doubting) compute(x *execution, computed []plan.Assignment) (err error) {
 	if d.own != 0 {
-		x.Columns[d.own] = nil
+		x.Columns[d.own] = value.Null
 	}
-	mayDoubt := d.own != 0 && (!d.decides || firstDoubt(x, d.carried) != nil)
+	mayDoubt := d.own != 0 && (!d.decides || !firstDoubt(x, d.carried).IsNull())
 	for _, c := range computed {
-		var v, doubt any
+		var v, doubt value.Value
 		if mayDoubt {
 			v, doubt, err = expr.EvalOrDoubt(x.Env, c.Value)
-			x.Columns[d.own] = cmp.Or(x.Columns[d.own], doubt)
+			x.Columns[d.own] = either(x.Columns[d.own], doubt)
 		} else {
 			v, err = c.Value.Eval(x.Env)
 		}
@@ -158,4 +158,12 @@ func (d *doubting) compute(x *execution, computed []plan.Assignment) (err error)
 		x.Columns[c.ID] = v
 	}
 	return nil
+}
+
+// either returns the first of two doubts, if there is one.
+func either(a, b value.Value) value.Value {
+	if a.IsNull() {
+		return b
+	}
+	return a
 }

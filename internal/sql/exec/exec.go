@@ -21,6 +21,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Options changes how a statement is compiled. A nil *Options changes nothing.
@@ -58,9 +59,6 @@ func Compile(st *plan.Statement, options *Options) (*Program, error) {
 		results = plan.SetOf(st.Root.Outputs()...)
 	}
 	c.program.root = c.compileFor(shown, st.Root, results)
-	if c.scansDocuments {
-		c.program.root = parsing(c.program.root, results.IDs())
-	}
 	return c.program, c.err
 }
 
@@ -86,7 +84,7 @@ type execution struct {
 	session Session // nil if there is no limit to memory
 	slots   []closer
 	steps   uint
-	values  []any // Env.Columns
+	values  []value.Value // Env.Columns
 }
 
 // executions are reused, since the last statement's memory is still in the processor's cache.
@@ -147,7 +145,7 @@ func (s *stop) caught(err error) error {
 // columns lists the columns that an operator copies.
 type columns []expr.ColumnID
 
-func (c columns) save(x *execution, dst []any) []any {
+func (c columns) save(x *execution, dst []value.Value) []value.Value {
 	for _, id := range c {
 		dst = append(dst, x.Columns[id])
 	}
@@ -155,7 +153,7 @@ func (c columns) save(x *execution, dst []any) []any {
 }
 
 // restore takes the values from the start of a row.
-func (c columns) restore(x *execution, row []any) {
+func (c columns) restore(x *execution, row []value.Value) {
 	for i, id := range c {
 		x.Columns[id] = row[i]
 	}
@@ -163,11 +161,11 @@ func (c columns) restore(x *execution, row []any) {
 
 func (c columns) setNull(x *execution) {
 	for _, id := range c {
-		x.Columns[id] = nil
+		x.Columns[id] = value.Null
 	}
 }
 
-func evalAll(x *execution, exprs []expr.Expr, dst []any) ([]any, error) {
+func evalAll(x *execution, exprs []expr.Expr, dst []value.Value) ([]value.Value, error) {
 	for _, e := range exprs {
 		v, err := e.Eval(x.Env)
 		if err != nil {

@@ -3,6 +3,7 @@ package exec
 import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 type frameBound struct {
@@ -31,7 +32,7 @@ type frame struct {
 	// The rows from first up to next have been accumulated, and gave result.
 	accumulator expr.Accumulator
 	first, next int
-	result      any
+	result      value.Value
 	// extremes is for a sliding MIN or MAX: the rows that no later one has beaten, the best first.
 	extremes []extreme
 }
@@ -43,7 +44,7 @@ type edge struct {
 
 type extreme struct {
 	position int
-	value    any
+	value    value.Value
 }
 
 func newFrame(p *partition, call *windowCall) frame {
@@ -73,7 +74,7 @@ func (f *frame) locate(b *frameBound, past int) (int, error) {
 			n = -n
 		}
 		return min(max(f.at+int(n)+past, 0), f.rows.count), err
-	case b.Kind == plan.CurrentRow || f.row[b.values] == nil:
+	case b.Kind == plan.CurrentRow || f.row[b.values].IsNull():
 		return [...]int{f.firstPeer, f.endOfPeers}[past], nil
 	}
 	// The bound seldom moves back, but adding a month to a time can make it.
@@ -100,11 +101,11 @@ func (f *frame) compareWithBound(b *frameBound, c *cursor, i int) (order int, er
 		return 0, err
 	}
 	switch key, bound := row[b.values], f.row[b.values+1]; {
-	case key == nil:
+	case key.IsNull():
 		order = -1
-	case bound == nil && b.Kind == plan.Preceding: // it has overflowed
+	case bound.IsNull() && b.Kind == plan.Preceding: // it has overflowed
 		return 1, nil
-	case bound == nil:
+	case bound.IsNull():
 		return -1, nil
 	default:
 		order, err = b.Order.Compare(f.x.Env, key, bound)
@@ -117,7 +118,7 @@ func (f *frame) compareWithBound(b *frameBound, c *cursor, i int) (order int, er
 
 // aggregate adds the rows that have entered the frame, and takes back those that have left it.
 // If it cannot, as with a sum of floats, it begins again, which costs the frame's size for each row.
-func (f *frame) aggregate(start, end int) (_ any, err error) {
+func (f *frame) aggregate(start, end int) (_ value.Value, err error) {
 	if f.accumulator != nil && start == f.first && end == f.next {
 		return f.result, nil
 	}
@@ -137,7 +138,7 @@ func (f *frame) aggregate(start, end int) (_ any, err error) {
 	return f.result, err
 }
 
-func (f *frame) argumentsAt(c *cursor, i int) ([]any, error) {
+func (f *frame) argumentsAt(c *cursor, i int) ([]value.Value, error) {
 	row, err := c.at(i)
 	if err != nil {
 		return nil, err
@@ -174,7 +175,7 @@ func (f *frame) slideExtremes(start, end int) error {
 	}
 	for ; f.next < end; f.next++ {
 		args, err := f.argumentsAt(&f.head, f.next)
-		if err == nil && args[0] != nil {
+		if err == nil && !args[0].IsNull() {
 			err = f.enqueue(extreme{f.next, args[0]})
 		}
 		if err != nil {
@@ -185,7 +186,7 @@ func (f *frame) slideExtremes(start, end int) error {
 	if len(f.extremes) == 0 {
 		return nil
 	}
-	return f.accumulator.Add(f.x.Env, []any{f.extremes[0].value})
+	return f.accumulator.Add(f.x.Env, []value.Value{f.extremes[0].value})
 }
 
 func (f *frame) enqueue(e extreme) error {

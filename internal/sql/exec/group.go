@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 type group struct {
@@ -36,7 +37,7 @@ func (g *group) hash(x *execution, input operator, yield func() error) error {
 	defer a.close()
 	defer overflow.close()
 	numbers, full := map[string]int{}, false
-	var firstRows, row []any
+	var firstRows, row []value.Value
 	var key []byte
 	err := input(x, func() (err error) {
 		key, err = g.keys.append(x, key[:0])
@@ -96,13 +97,13 @@ type groupStream struct {
 	// The first level is the group itself. With ROLLUP, level n is the total that leaves out the last n keys.
 	levels    []groupLevel
 	key, last []byte
-	current   []any
+	current   []value.Value
 }
 
 type groupLevel struct {
 	*aggregator
 	open     bool
-	firstRow []any
+	firstRow []value.Value
 }
 
 func (g *group) stream(x *execution, input operator, yield func() error) error {
@@ -166,9 +167,9 @@ func (s *groupStream) end(levels int) error {
 		}
 		s.kept.restore(s.x, level.firstRow)
 		if s.Rollup != 0 {
-			s.x.Columns[s.Rollup] = int64(i)
+			s.x.Columns[s.Rollup] = value.Int(int64(i))
 			for _, key := range s.Keys[len(s.Keys)-i:] {
-				s.x.Columns[key.ID] = nil
+				s.x.Columns[key.ID] = value.Null
 			}
 		}
 		if err := yieldGroup(s.x, level.aggregator, 0, s.yield); err != nil {

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 type join struct {
@@ -96,7 +97,7 @@ func (j *join) innerLoop(x *execution, yield func() error) func() error {
 func (j *join) inOrder(held, kept columns) operator {
 	keys := sortKeyOf(j.Order)
 	return func(x *execution, yield func() error) error {
-		var first []any
+		var first []value.Value
 		rows := 0
 		ifSeveral := func(x *execution, yield func() error) error {
 			loop := j.innerLoop(x, yield)
@@ -139,7 +140,7 @@ func (t *hashTable) close() {
 func (j *join) build(x *execution, t *hashTable) error {
 	t.rows = newKeyedRows(x, len(j.rightKept))
 	var key []byte
-	var row []any
+	var row []value.Value
 	err := j.right(x, func() (err error) {
 		var ok bool
 		key, ok, err = j.rightKey.appendIfComparable(x, key[:0])
@@ -166,7 +167,7 @@ type hashRun struct {
 	table      *hashTable
 	key        []byte
 	postponed  *sorter // left rows, if the table has spilled: sorting them makes this a merge join
-	row        []any
+	row        []value.Value
 	rightsUsed []uint64 // for a full join, a bit for each right row
 }
 
@@ -180,7 +181,7 @@ func (j *join) hash(x *execution, yield func() error) error {
 	defer func() { r.postponed.close() }()
 	err := j.left(x, r.leftRow)
 	if err == nil && r.postponed != nil {
-		err = r.postponed.each(func(key []byte, row []any) error {
+		err = r.postponed.each(func(key []byte, row []value.Value) error {
 			j.leftKept.restore(x, row)
 			return r.probe(key)
 		})

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var (
@@ -34,10 +35,7 @@ func (c *compiler) jsonTable(n *plan.JSONTable) operator {
 	table := c.jsonRows(&n.Rows)
 	return func(x *execution, yield func() error) error {
 		v, err := n.Document.Eval(x.Env)
-		if err == nil {
-			v, err = sql.UnwrapAny(x.Ctx, v)
-		}
-		if err != nil || v == nil {
+		if err != nil || v.IsNull() {
 			return err
 		}
 		memory := charge{x: x}
@@ -45,7 +43,7 @@ func (c *compiler) jsonTable(n *plan.JSONTable) operator {
 		if err := memory.addDocument(v); err != nil {
 			return err
 		}
-		doc, err := documentOf(x, v)
+		doc, err := documentOf(x, v, n.Document.Type())
 		if err != nil {
 			return err
 		}
@@ -75,7 +73,7 @@ func (c *compiler) jsonRows(def *plan.JSONRows) jsonRows {
 }
 
 // addDocument waits for room to parse v.
-func (c *charge) addDocument(v any) error {
+func (c *charge) addDocument(v value.Value) error {
 	bytes, err := expr.DocumentBytes(c.x.Env, v)
 	if err != nil {
 		return err
@@ -83,7 +81,14 @@ func (c *charge) addDocument(v any) error {
 	return c.add(bytes)
 }
 
-func documentOf(x *execution, v any) (any, error) {
+func documentOf(x *execution, given value.Value, t sql.Type) (any, error) {
+	v, err := row.Box(x.Ctx, t, given)
+	if err == nil {
+		v, err = sql.UnwrapAny(x.Ctx, v)
+	}
+	if err != nil {
+		return nil, err
+	}
 	if raw, ok := v.([]byte); ok {
 		v = string(raw)
 	}
@@ -126,7 +131,7 @@ func (r *jsonRows) run(x *execution, doc any, yield func() error) (found bool, e
 	return len(matches) > 0, nil
 }
 
-func (c *jsonColumn) value(x *execution, doc any, ordinal int) (any, error) {
+func (c *jsonColumn) value(x *execution, doc any, ordinal int) (value.Value, error) {
 	if c.Ordinality {
 		return c.convert(x, int64(ordinal))
 	}
@@ -135,7 +140,7 @@ func (c *jsonColumn) value(x *execution, doc any, ordinal int) (any, error) {
 	case c.Exists:
 		return c.convert(x, int64(min(len(found), 1)))
 	case len(found) == 0 && c.FailOnEmpty:
-		return nil, errMissingJSONValue.New("Missing value for JSON_TABLE column '%s'", c.Name)
+		return value.Null, errMissingJSONValue.New("Missing value for JSON_TABLE column '%s'", c.Name)
 	case len(found) == 0:
 		return c.fallBack(x, c.OnEmpty)
 	case len(found) > 1:
@@ -149,38 +154,42 @@ func (c *jsonColumn) value(x *execution, doc any, ordinal int) (any, error) {
 }
 
 // fallBack converts a DEFAULT, which should be JSON text.
-func (c *jsonColumn) fallBack(x *execution, e expr.Expr) (any, error) {
+func (c *jsonColumn) fallBack(x *execution, e expr.Expr) (value.Value, error) {
 	if e == nil {
-		return nil, nil
+		return value.Null, nil
 	}
 	v, err := e.Eval(x.Env)
-	if err != nil || v == nil {
-		return nil, err
+	if err != nil || v.IsNull() {
+		return value.Null, err
 	}
 	memory := charge{x: x}
 	defer memory.release()
 	if err := memory.addDocument(v); err != nil {
-		return nil, err
+		return value.Null, err
 	}
-	if doc, err := documentOf(x, v); err == nil {
-		v = doc
+	if doc, err := documentOf(x, v, e.Type()); err == nil {
+		return c.convert(x, doc)
 	}
-	return c.convert(x, v)
+	boxed, err := row.Box(x.Ctx, e.Type(), v)
+	if err != nil {
+		return value.Null, err
+	}
+	return c.convert(x, boxed)
 }
 
-func (c *jsonColumn) convert(x *execution, v any) (any, error) {
+func (c *jsonColumn) convert(x *execution, v any) (value.Value, error) {
 	if types.IsJSON(c.Type) && v != nil {
-		return types.JSONDocument{Val: v}, nil
+		return row.Document(v), nil
 	}
 	v = document.Scalar(v)
 	switch v.(type) {
 	case []any, map[string]any:
-		return nil, errNotJSONScalar.New("Can't store an array or an object in the scalar column '%s' of JSON_TABLE", c.Name)
+		return value.Null, errNotJSONScalar.New("Can't store an array or an object in the scalar column '%s' of JSON_TABLE", c.Name)
 	}
-	v, err := expr.StoreScalar(x.Env, v, c.Type)
-	v, fits := c.Bounds.Apply(v)
+	stored, err := expr.StoreScalar(x.Env, v, c.Type)
+	stored, fits := c.Bounds.Apply(stored, c.Type)
 	if err != nil || !fits {
-		return nil, sql.ErrInvalidJSONText.New(1, "JSON_TABLE", "Invalid value.")
+		return value.Null, sql.ErrInvalidJSONText.New(1, "JSON_TABLE", "Invalid value.")
 	}
-	return v, nil
+	return stored, nil
 }

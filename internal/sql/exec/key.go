@@ -3,6 +3,7 @@ package exec
 import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // keyMaker turns a row into bytes that are equal, and that sort, as some of its values do.
@@ -57,7 +58,7 @@ func (k keyMaker) appendIfComparable(x *execution, dst []byte) (_ []byte, ok boo
 	for i := range k {
 		part, start := &k[i], len(dst)
 		v, err := part.value.Eval(x.Env)
-		if err != nil || v == nil && part.rejectsNull {
+		if err != nil || v.IsNull() && part.rejectsNull {
 			return dst, false, err
 		}
 		dst, err = part.order.AppendKey(x.Env, dst, v)
@@ -72,7 +73,7 @@ func (k keyMaker) appendIfComparable(x *execution, dst []byte) (_ []byte, ok boo
 }
 
 // appendKeys appends the key of some values that have been evaluated already.
-func appendKeys(x *execution, dst []byte, orders []expr.Order, values []any) (_ []byte, err error) {
+func appendKeys(x *execution, dst []byte, orders []expr.Order, values []value.Value) (_ []byte, err error) {
 	for i := 0; i < len(orders) && err == nil; i++ {
 		dst, err = orders[i].AppendKey(x.Env, dst, values[i])
 	}

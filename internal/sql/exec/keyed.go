@@ -2,6 +2,8 @@ package exec
 
 import (
 	"sort"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // keyedRows finds rows by their keys. It is a hash table if they fit in memory. Otherwise they
@@ -23,7 +25,7 @@ const maxFirstKeyBytes = 256
 func newKeyedRows(x *execution, width int) *keyedRows { return &keyedRows{sorter: newSorter(x, width)} }
 
 // add keeps copies of a key and a row. It must not follow seal.
-func (k *keyedRows) add(key []byte, row []any) error { return k.sorter.add(key, row) }
+func (k *keyedRows) add(key []byte, row []value.Value) error { return k.sorter.add(key, row) }
 
 func (k *keyedRows) seal() error {
 	s := k.sorter
@@ -39,7 +41,7 @@ func (k *keyedRows) seal() error {
 	defer s.close()
 	k.onDisk = newRows(s.memory.x, s.width+1)
 	k.cursor.rows = k.onDisk
-	return s.each(func(key []byte, row []any) error {
+	return s.each(func(key []byte, row []value.Value) error {
 		if k.onDisk.count == k.onDisk.open.first {
 			first := string(key[:min(len(key), maxFirstKeyBytes)])
 			if err := k.onDisk.memory.add(hashEntryBytes + int64(len(first))); err != nil {
@@ -47,7 +49,7 @@ func (k *keyedRows) seal() error {
 			}
 			k.firstKeys, k.firstRows = append(k.firstKeys, first), append(k.firstRows, k.onDisk.count)
 		}
-		return k.onDisk.Add(append(row, string(key)))
+		return k.onDisk.Add(append(row, value.Text(string(key))))
 	})
 }
 
@@ -71,7 +73,7 @@ func (k *keyedRows) count() int {
 }
 
 // at returns the row at a position below count.
-func (k *keyedRows) at(i int) ([]any, error) {
+func (k *keyedRows) at(i int) ([]value.Value, error) {
 	if k.onDisk != nil {
 		return k.cursor.at(i)
 	}
@@ -99,7 +101,7 @@ func (k *keyedRows) first(key []byte) (_ int, err error) {
 		if failed != nil {
 			err = failed
 		}
-		return err != nil || row[len(row)-1].(string) >= string(key)
+		return err != nil || row[len(row)-1].Text() >= string(key)
 	})
 	if err != nil {
 		return -1, err
@@ -120,7 +122,7 @@ func (k *keyedRows) ifKeyIs(i int, key []byte) (int, error) {
 		return -1, nil
 	}
 	row, err := k.cursor.at(i)
-	if err != nil || row[len(row)-1].(string) != string(key) {
+	if err != nil || row[len(row)-1].Text() != string(key) {
 		return -1, err
 	}
 	return i, nil

@@ -3,8 +3,9 @@ package exec
 import (
 	"slices"
 
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // sources is all that may change the rows of a node during one execution.
@@ -16,7 +17,7 @@ type sources struct {
 
 // stamp is what some sources were when rows were made from them.
 type stamp struct {
-	values   []any
+	values   []value.Value
 	versions []int64
 	recorded bool
 }
@@ -50,7 +51,7 @@ func (s *sources) unchanged(x *execution, since *stamp) bool {
 		return false
 	}
 	for i, id := range s.outer {
-		if !row.Same(x.Ctx, x.Columns[id], since.values[i]) {
+		if !expr.Identical(x.Columns[id], since.values[i]) {
 			return false
 		}
 	}
@@ -77,7 +78,7 @@ func (c *compiler) materialize(n plan.Node, above plan.ColumnSet, most int) oper
 	input, kept := c.compileWhole(n, above), c.outputsIn(n, above)
 	sources, slot, enough := c.sourcesOf(n), c.newSlot(), &stop{"a cached subquery"}
 	fill := func(x *execution, rows *Rows) error {
-		var row []any
+		var row []value.Value
 		return enough.caught(input(x, func() error {
 			row = kept.save(x, row[:0])
 			if err := rows.Add(row); err != nil || rows.count != most {
@@ -96,7 +97,7 @@ func (c *compiler) materialize(n plan.Node, above plan.ColumnSet, most int) oper
 			}
 			sources.record(x, &m.stamp)
 		}
-		return m.rows.Each(func(row []any) error {
+		return m.rows.Each(func(row []value.Value) error {
 			kept.restore(x, row)
 			return yield()
 		})

@@ -7,6 +7,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/spill"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
@@ -88,7 +89,7 @@ func (c *charge) release() {
 // hashEntryBytes is a string's entry in a map that is not full.
 const hashEntryBytes = 64
 
-func rowBytes(row []any) (bytes int64) {
+func rowBytes(row []value.Value) (bytes int64) {
 	const slackBytes = 8 // in the slice that holds a value
 	for _, v := range row {
 		bytes += slackBytes + expr.ValueBytes(v)
@@ -112,17 +113,17 @@ func (s *scratch) write(x *execution, data []byte) (_ spill.Block, err error) {
 	return s.file.Append(data)
 }
 
-func (s *scratch) pack(dst []byte, values []any) []byte {
+func (s *scratch) pack(dst []byte, values []value.Value) []byte {
 	for _, v := range values {
-		dst = s.packer.Append(dst, v)
+		dst = s.packer.AppendValue(dst, v)
 	}
 	return dst
 }
 
-func (s *scratch) unpack(dst []any, data []byte) ([]any, error) {
+func (s *scratch) unpack(dst []value.Value, data []byte) ([]value.Value, error) {
 	in := codec.NewReader(data)
 	for in.Len() > 0 && in.Err() == nil {
-		dst = append(dst, s.packer.Read(in))
+		dst = append(dst, row.Unbox(s.packer.Read(in)))
 	}
 	return dst, in.Err()
 }

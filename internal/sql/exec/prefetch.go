@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // A trip to the store takes as long for hundreds of pages as for one. So a batch
@@ -80,7 +81,7 @@ type batch struct {
 	cold        bool
 	prefetchers []plan.Prefetcher
 	size, rows  int
-	values      []any
+	values      []value.Value
 	memory      charge
 	large       largeValues
 }

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/varvedb/varve/internal/sql/spill"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Rows is a list of rows of one width, which can be read at any position even as it grows.
@@ -22,15 +23,15 @@ type Rows struct {
 }
 
 type page struct {
-	first  int   // the position of its first row
-	values []any // nil if it is on disk
+	first  int           // the position of its first row
+	values []value.Value // nil if it is on disk
 	block  spill.Block
 }
 
 func newRows(x *execution, width int) *Rows { return &Rows{memory: charge{x: x}, width: width} }
 
 // Add appends a copy of a row.
-func (r *Rows) Add(row []any) (err error) {
+func (r *Rows) Add(row []value.Value) (err error) {
 	bytes := rowBytes(row)
 	if !r.spilling {
 		var fits bool
@@ -63,7 +64,7 @@ func (r *Rows) pageBytes() int64 {
 func (r *Rows) closePage() (err error) {
 	const headerBytes = 80
 	full, freed := r.open, int64(0)
-	r.open = page{first: r.count, values: make([]any, 0, len(full.values))}
+	r.open = page{first: r.count, values: make([]value.Value, 0, len(full.values))}
 	if r.spilling {
 		full.block, err = r.disk.write(r.memory.x, r.disk.pack(nil, full.values))
 		full.values, freed = nil, r.openBytes
@@ -76,9 +77,9 @@ func (r *Rows) closePage() (err error) {
 }
 
 // Each visits the rows in order. It returns visit's error as it is. The rows must not be modified.
-func (r *Rows) Each(visit func(row []any) error) error { return r.between(0, r.count, visit) }
+func (r *Rows) Each(visit func(row []value.Value) error) error { return r.between(0, r.count, visit) }
 
-func (r *Rows) between(start, end int, visit func(row []any) error) error {
+func (r *Rows) between(start, end int, visit func(row []value.Value) error) error {
 	c := cursor{rows: r}
 	for i := start; i < end; i++ {
 		row, err := c.at(i)
@@ -106,11 +107,11 @@ func (r *Rows) Close() {
 type cursor struct {
 	rows       *Rows
 	first, end int
-	values     []any
+	values     []value.Value
 }
 
 // at returns a row, which stays valid until the list is closed.
-func (c *cursor) at(i int) ([]any, error) {
+func (c *cursor) at(i int) ([]value.Value, error) {
 	if err := c.rows.memory.x.step(); err != nil {
 		return nil, err
 	}
@@ -133,7 +134,7 @@ func (c *cursor) load(i int) error {
 	if p.values == nil {
 		data, err := r.disk.file.Read(p.block, nil)
 		if err == nil {
-			p.values, err = r.disk.unpack(make([]any, 0, len(c.values)), data)
+			p.values, err = r.disk.unpack(make([]value.Value, 0, len(c.values)), data)
 		}
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 func (c *compiler) setOp(n *plan.SetOp) operator {
@@ -37,14 +38,14 @@ func compareSets(kind plan.SetKind, left, right operator, keys keyMaker, ids col
 		s := newSorter(x, len(ids)+1)
 		defer s.close()
 		var key []byte
-		var row []any
+		var row []value.Value
 		for side, branch := range [...]operator{right, left} {
 			err := branch(x, func() (err error) {
 				key, err = keys.append(x, key[:0])
 				if err != nil {
 					return err
 				}
-				row = append(ids.save(x, row[:0]), side == 1)
+				row = append(ids.save(x, row[:0]), value.Bool(side == 1))
 				return s.add(key, row)
 			})
 			if err != nil {
@@ -53,11 +54,11 @@ func compareSets(kind plan.SetKind, left, right operator, keys keyMaker, ids col
 		}
 		var runs keyRuns
 		var lefts, rights int
-		return s.each(func(key []byte, row []any) error {
+		return s.each(func(key []byte, row []value.Value) error {
 			if runs.begins(key) {
 				lefts, rights = 0, 0
 			}
-			if isLeft := row[len(ids)].(bool); !isLeft {
+			if isLeft := row[len(ids)].Int() != 0; !isLeft {
 				rights++
 				return nil
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 func (c *compiler) sort(n *plan.Sort, above, below plan.ColumnSet) operator {
@@ -26,7 +27,7 @@ func sorted(input operator, keys keyMaker, kept columns, top *plan.Limit) operat
 			return err
 		}
 		var key []byte
-		var row []any
+		var row []value.Value
 		err = input(x, func() (err error) {
 			key, err = keys.append(x, key[:0])
 			if err != nil || !s.wants(key) {
@@ -43,8 +44,8 @@ func sorted(input operator, keys keyMaker, kept columns, top *plan.Limit) operat
 }
 
 // yielder returns a visitor that yields each row that it is shown.
-func (c columns) yielder(x *execution, yield func() error) func(key []byte, row []any) error {
-	return func(_ []byte, row []any) error {
+func (c columns) yielder(x *execution, yield func() error) func(key []byte, row []value.Value) error {
+	return func(_ []byte, row []value.Value) error {
 		c.restore(x, row)
 		return yield()
 	}

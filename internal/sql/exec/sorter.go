@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/spill"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 const (
@@ -32,7 +33,7 @@ type sorter struct {
 	cutoff *string // no later row with this key or above can be among those
 
 	entries []sortEntry
-	values  []any // the rows of the entries, in the order that they came
+	values  []value.Value // the rows of the entries, in the order that they came
 
 	runs         []run // in the order that they were written
 	largestBlock int
@@ -49,12 +50,14 @@ type run []spill.Block
 
 func newSorter(x *execution, width int) *sorter { return &sorter{memory: charge{x: x}, width: width} }
 
-func (s *sorter) row(e sortEntry) []any { return slices.Clip(s.values[e.row*s.width:][:s.width]) }
+func (s *sorter) row(e sortEntry) []value.Value {
+	return slices.Clip(s.values[e.row*s.width:][:s.width])
+}
 
 func (s *sorter) wants(key []byte) bool { return s.cutoff == nil || string(key) < *s.cutoff }
 
 // add keeps copies of a key and a row.
-func (s *sorter) add(key []byte, row []any) error {
+func (s *sorter) add(key []byte, row []value.Value) error {
 	bytes := sortEntryBytes + int64(len(key)) + rowBytes(row)
 	fits, err := s.memory.tryAdd(bytes)
 	if !fits && err == nil {
@@ -88,7 +91,7 @@ func (s *sorter) sortEntries() {
 // keepTop drops the later half of the rows. That costs as little as a heap would, and keeps the sort stable.
 func (s *sorter) keepTop() {
 	s.sortEntries()
-	kept := make([]any, 0, len(s.values))
+	kept := make([]value.Value, 0, len(s.values))
 	for _, e := range s.entries[s.top:] {
 		s.memory.used -= sortEntryBytes + int64(len(e.key)) + rowBytes(s.row(e))
 	}
@@ -120,7 +123,7 @@ func (s *sorter) writeRun() error {
 }
 
 // each visits the rows in order. It may be called once. Neither argument of visit outlasts the call.
-func (s *sorter) each(visit func(key []byte, row []any) error) error {
+func (s *sorter) each(visit func(key []byte, row []value.Value) error) error {
 	if s.runs == nil {
 		s.sortEntries()
 		for _, e := range s.entries {
@@ -136,7 +139,7 @@ func (s *sorter) each(visit func(key []byte, row []any) error) error {
 	if err := s.prepareMerge(); err != nil {
 		return err
 	}
-	var row []any
+	var row []value.Value
 	return s.merge(s.runs, func(key, packed []byte) (err error) {
 		row, err = s.disk.unpack(row[:0], packed)
 		if err != nil {

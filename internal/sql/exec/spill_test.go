@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/spill"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
@@ -31,26 +32,26 @@ func (s *smallSession) CreateSpillFile() (*spill.File, error) {
 }
 
 // structures each take rows, and then read them all.
-var structures = map[string]func(*execution) (add func(key []byte, row []any) error, read func() error){
-	"sorter": func(x *execution) (func([]byte, []any) error, func() error) {
+var structures = map[string]func(*execution) (add func(key []byte, row []value.Value) error, read func() error){
+	"sorter": func(x *execution) (func([]byte, []value.Value) error, func() error) {
 		s := newSorter(x, 1)
-		return s.add, func() error { return s.each(func([]byte, []any) error { return nil }) }
+		return s.add, func() error { return s.each(func([]byte, []value.Value) error { return nil }) }
 	},
-	"rows": func(x *execution) (func([]byte, []any) error, func() error) {
+	"rows": func(x *execution) (func([]byte, []value.Value) error, func() error) {
 		r := newRows(x, 1)
-		return func(_ []byte, row []any) error { return r.Add(row) }, func() error { return r.Each(func([]any) error { return nil }) }
+		return func(_ []byte, row []value.Value) error { return r.Add(row) }, func() error { return r.Each(func([]value.Value) error { return nil }) }
 	},
-	"keyed rows": func(x *execution) (func([]byte, []any) error, func() error) {
+	"keyed rows": func(x *execution) (func([]byte, []value.Value) error, func() error) {
 		k := newKeyedRows(x, 1)
 		return k.add, k.seal
 	},
-	"key set": func(x *execution) (func([]byte, []any) error, func() error) {
+	"key set": func(x *execution) (func([]byte, []value.Value) error, func() error) {
 		s := newKeySet(x)
-		add := func(key []byte, row []any) error {
+		add := func(key []byte, row []value.Value) error {
 			_, err := s.admit(key, row)
 			return err
 		}
-		return add, func() error { return s.finish(true, func([]byte, []any) error { return nil }) }
+		return add, func() error { return s.finish(true, func([]byte, []value.Value) error { return nil }) }
 	},
 }
 
@@ -66,7 +67,7 @@ func TestSpillingAndItsFailures(t *testing.T) {
 			add, read := structure(&execution{Env: &expr.Env{Ctx: sql.NewEmptyContext()}, session: s})
 			var err error
 			for i := 0; i < rows && err == nil; i++ {
-				err = add(fmt.Append(nil, i*7919%rows), []any{fmt.Sprintf("%60d", i)})
+				err = add(fmt.Append(nil, i*7919%rows), []value.Value{value.Text(fmt.Sprintf("%60d", i))})
 			}
 			if c.loseDisk {
 				s.files[0].Close()

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"math"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -11,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // This file has the operators that keep no rows.
@@ -29,24 +29,6 @@ func scan(n *plan.Scan, above *plan.Filter) operator {
 			x.Examined++
 			if err := x.step(); err != nil {
 				return err
-			}
-			return yield()
-		})
-	}
-}
-
-func readsDocuments(n *plan.Scan) bool {
-	return slices.ContainsFunc(n.Columns, func(c plan.ScanColumn) bool { return types.IsJSON(n.Table.Schema().Columns[c.Ordinal].Type) })
-}
-
-// parsing keeps a row.Unparsed from leaving the statement as one of its results.
-func parsing(input operator, results columns) operator {
-	return func(x *execution, yield func() error) error {
-		return input(x, func() (err error) {
-			for _, id := range results {
-				if x.Columns[id], err = row.Parsed(x.Ctx, x.Columns[id]); err != nil {
-					return err
-				}
 			}
 			return yield()
 		})
@@ -106,11 +88,12 @@ func project(n *plan.Project, d doubting, input operator) operator {
 const maxCount = math.MaxInt64 >> 3
 
 // countOf returns the argument of a clause or a function, which must be a number of rows.
-func countOf(x *execution, v any, of string) (int64, error) {
-	if n, ok := v.(int64); ok && n >= 0 {
-		return min(n, maxCount), nil
+func countOf(x *execution, v value.Value, of string) (int64, error) {
+	if v.Form() == value.FormInt && v.Int() >= 0 {
+		return min(v.Int(), maxCount), nil
 	}
-	n, inRange, err := types.Uint64.Convert(x.Ctx, v)
+	boxed, _ := row.Box(x.Ctx, types.LongText, v)
+	n, inRange, err := types.Uint64.Convert(x.Ctx, boxed)
 	if err != nil || n == nil || inRange != sql.InRange {
 		return 0, sqlerr.WrongArguments.New("Incorrect arguments to %s", of)
 	}

@@ -5,15 +5,16 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // subquery returns the value of a plan.Subquery for the current outer row.
-type subquery func(x *execution) (any, error)
+type subquery func(x *execution) (value.Value, error)
 
-var isFalse, isTrue any = int64(0), int64(1)
+var isFalse, isTrue = value.Bool(false), value.Bool(true)
 
 // Subquery implements plan.Executor.
-func (x *execution) Subquery(_ *expr.Env, s *plan.Subquery) (any, error) {
+func (x *execution) Subquery(_ *expr.Env, s *plan.Subquery) (value.Value, error) {
 	defer func(was bool) { x.Doubting = was }(x.Doubting)
 	x.Doubting = false // its rows may be kept for the next run
 	return x.program.subqueries[s](x)
@@ -52,41 +53,41 @@ func (c *compiler) subquery(s *plan.Subquery) {
 	c.program.subqueries[s] = compiled
 }
 
-func scalar(rows operator, outputs columns, value expr.Expr) subquery {
-	return func(x *execution) (v any, err error) {
+func scalar(rows operator, outputs columns, result expr.Expr) subquery {
+	return func(x *execution) (v value.Value, err error) {
 		found := false
 		err = rows(x, func() (err error) {
 			if found {
 				return sql.ErrExpectedSingleRow.New()
 			}
 			found = true
-			v, err = value.Eval(x.Env)
+			v, err = result.Eval(x.Env)
 			return err
 		})
 		if err != nil || found {
 			return v, err
 		}
 		outputs.setNull(x)
-		return value.Eval(x.Env)
+		return result.Eval(x.Env)
 	}
 }
 
 // anyRow is the OR of a condition over some rows, in three-valued logic. A nil condition is true.
 func anyRow(rows operator, condition expr.Expr) subquery {
 	decided := &stop{"a subquery"}
-	return func(x *execution) (any, error) {
+	return func(x *execution) (value.Value, error) {
 		result := isFalse
 		err := rows(x, func() error {
 			v, err := isTrue, error(nil)
 			if condition != nil {
 				v, err = condition.Eval(x.Env)
 			}
-			if v == nil || err != nil {
-				result = nil
+			if v.IsNull() || err != nil {
+				result = value.Null
 				return err
 			}
-			if holds, err := sql.ConvertToBool(x.Ctx, v); err != nil || !holds {
-				return err
+			if !expr.IsTrue(v) {
+				return nil
 			}
 			result = isTrue
 			return decided
@@ -161,7 +162,7 @@ func (c *compiler) hashedIn(s *plan.Subquery, reads plan.ColumnSet, outer, inner
 func (in *hashedIn) fill(x *execution, t *inTable) error {
 	t.close()
 	t.keys, t.all, t.withNull = newKeyedRows(x, 0), newRows(x, len(in.kept)), newRows(x, len(in.kept))
-	var row []any
+	var row []value.Value
 	keep := func(rows *Rows) error {
 		if rows.count > 0 && len(in.inner) == 1 {
 			return nil
@@ -194,7 +195,7 @@ func (in *hashedIn) fill(x *execution, t *inTable) error {
 	return err
 }
 
-func (in *hashedIn) eval(x *execution) (_ any, err error) {
+func (in *hashedIn) eval(x *execution) (_ value.Value, err error) {
 	t := slotOf[inTable](x, in.slot)
 	if !in.sources.unchanged(x, &t.stamp) {
 		err = in.fill(x, t)
@@ -205,7 +206,7 @@ func (in *hashedIn) eval(x *execution) (_ any, err error) {
 	var ok bool
 	t.key, ok, err = in.outer.appendIfComparable(x, t.key[:0])
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	suspects := t.all
 	if ok {
@@ -214,15 +215,15 @@ func (in *hashedIn) eval(x *execution) (_ any, err error) {
 		}
 		suspects = t.withNull
 	}
-	err = suspects.Each(func(row []any) error {
+	err = suspects.Each(func(row []value.Value) error {
 		in.kept.restore(x, row)
-		if v, err := in.value.Eval(x.Env); err != nil || v != nil {
+		if v, err := in.value.Eval(x.Env); err != nil || !v.IsNull() {
 			return err
 		}
 		return in.unknown
 	})
 	if err != nil {
-		return nil, in.unknown.caught(err)
+		return value.Null, in.unknown.caught(err)
 	}
 	return isFalse, nil
 }

@@ -3,6 +3,7 @@ package exec
 import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // window sorts its input, gathers one partition at a time, and goes through that once. Each function
@@ -59,14 +60,14 @@ func (w *window) run(x *execution, yield func() error) error {
 		return err
 	}
 	var runs keyRuns
-	err := s.each(func(key []byte, row []any) error {
-		partitionBytes := row[width].(int)
+	err := s.each(func(key []byte, row []value.Value) error {
+		partitionBytes := row[width].Int()
 		if runs.begins(key[:partitionBytes]) && rows.count > 0 {
 			if err := w.yieldPartition(x, rows, yield); err != nil {
 				return err
 			}
 		}
-		row[width] = string(key[partitionBytes:])
+		row[width] = value.Text(string(key[partitionBytes:]))
 		return rows.Add(row)
 	})
 	if err != nil {
@@ -77,7 +78,7 @@ func (w *window) run(x *execution, yield func() error) error {
 
 func (w *window) sortInput(x *execution, s *sorter) error {
 	var key []byte
-	var row []any
+	var row []value.Value
 	return w.input(x, func() (err error) {
 		key, err = w.partitionBy.append(x, key[:0])
 		partitionBytes := len(key)
@@ -90,7 +91,7 @@ func (w *window) sortInput(x *execution, s *sorter) error {
 		if err != nil {
 			return err
 		}
-		row = append(row, partitionBytes)
+		row = append(row, value.Int(int64(partitionBytes)))
 		return s.add(key, row)
 	})
 }
@@ -102,7 +103,7 @@ type partition struct {
 	rows *Rows
 
 	at  int
-	row []any
+	row []value.Value
 	// The peers of a row are those that tie with it in the window's order.
 	firstPeer, endOfPeers, peerGroups int
 	ahead                             cursor
@@ -116,7 +117,7 @@ func (w *window) yieldPartition(x *execution, rows *Rows, yield func() error) er
 		frames[i] = newFrame(p, &w.calls[i])
 		defer frames[i].memory.release()
 	}
-	return rows.Each(func(row []any) error {
+	return rows.Each(func(row []value.Value) error {
 		err := p.moveTo(row)
 		for i := 0; i < len(frames) && err == nil; i++ {
 			x.Columns[w.calls[i].ID], err = frames[i].value()
@@ -129,14 +130,14 @@ func (w *window) yieldPartition(x *execution, rows *Rows, yield func() error) er
 	})
 }
 
-func (p *partition) moveTo(row []any) error {
+func (p *partition) moveTo(row []value.Value) error {
 	p.at, p.row = p.at+1, row
 	if p.at < p.endOfPeers {
 		return nil
 	}
 	p.firstPeer, p.peerGroups = p.at, p.peerGroups+1
 	for p.endOfPeers++; p.endOfPeers < p.rows.count; p.endOfPeers++ {
-		if next, err := p.ahead.at(p.endOfPeers); err != nil || next[len(next)-1] != row[len(row)-1] {
+		if next, err := p.ahead.at(p.endOfPeers); err != nil || next[len(next)-1].Text() != row[len(row)-1].Text() {
 			return err
 		}
 	}
@@ -144,18 +145,18 @@ func (p *partition) moveTo(row []any) error {
 }
 
 // value returns the function's value for the current row.
-func (f *frame) value() (any, error) {
+func (f *frame) value() (value.Value, error) {
 	switch rows := f.rows.count; f.call.Name {
 	case "row_number":
-		return uint64(f.at + 1), nil
+		return value.Uint(uint64(f.at + 1)), nil
 	case "rank":
-		return uint64(f.firstPeer + 1), nil
+		return value.Uint(uint64(f.firstPeer + 1)), nil
 	case "dense_rank":
-		return uint64(f.peerGroups), nil
+		return value.Uint(uint64(f.peerGroups)), nil
 	case "percent_rank":
-		return float64(f.firstPeer) / float64(max(rows-1, 1)), nil
+		return value.Float(float64(f.firstPeer) / float64(max(rows-1, 1))), nil
 	case "cume_dist":
-		return float64(f.endOfPeers) / float64(rows), nil
+		return value.Float(float64(f.endOfPeers) / float64(rows)), nil
 	case "ntile":
 		return f.tile()
 	case "lag", "lead":
@@ -164,46 +165,46 @@ func (f *frame) value() (any, error) {
 	start, end, err := f.bounds()
 	switch {
 	case err != nil:
-		return nil, err
+		return value.Null, err
 	case f.call.Aggregate != nil:
 		return f.aggregate(start, end)
 	case f.call.Name == "last_value":
-		return f.argumentAt(end-1, start, end, nil)
+		return f.argumentAt(end-1, start, end, value.Null)
 	case f.call.Name == "first_value":
-		return f.argumentAt(start, start, end, nil)
+		return f.argumentAt(start, start, end, value.Null)
 	}
 	n, err := f.positive(f.row[f.call.args+1])
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
-	return f.argumentAt(start+n-1, start, end, nil)
+	return f.argumentAt(start+n-1, start, end, value.Null)
 }
 
-func (f *frame) positive(v any) (int, error) {
+func (f *frame) positive(v value.Value) (int, error) {
 	n, err := countOf(f.x, v, f.call.Name)
 	if n == 0 && err == nil {
-		_, err = countOf(f.x, nil, f.call.Name)
+		_, err = countOf(f.x, value.Null, f.call.Name)
 	}
 	return int(n), err
 }
 
 // tile gives one more row to each of the first tiles, until the remainder is used up.
-func (f *frame) tile() (any, error) {
+func (f *frame) tile() (value.Value, error) {
 	tiles, err := f.positive(f.row[f.call.args])
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	size, larger := f.rows.count/tiles, f.rows.count%tiles
 	if f.at < larger*(size+1) {
-		return uint64(f.at/(size+1) + 1), nil
+		return value.Uint(uint64(f.at/(size+1) + 1)), nil
 	}
-	return uint64((f.at-larger)/size + 1), nil
+	return value.Uint(uint64((f.at-larger)/size + 1)), nil
 }
 
-func (f *frame) neighbour() (any, error) {
+func (f *frame) neighbour() (value.Value, error) {
 	n, err := countOf(f.x, f.row[f.call.args+1], f.call.Name)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	if f.call.Name == "lag" {
 		n = -n
@@ -212,13 +213,13 @@ func (f *frame) neighbour() (any, error) {
 }
 
 // argumentAt returns the first argument in row i, or a default if i is not within the bounds.
-func (f *frame) argumentAt(i, start, end int, otherwise any) (any, error) {
+func (f *frame) argumentAt(i, start, end int, otherwise value.Value) (value.Value, error) {
 	if i < start || i >= end {
 		return otherwise, nil
 	}
 	row, err := f.head.at(i)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	return row[f.call.args], nil
 }

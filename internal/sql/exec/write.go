@@ -3,6 +3,8 @@ package exec
 import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/write"
 )
 
@@ -42,4 +44,9 @@ func (m writeMemory) Release(bytes int64) {
 	}
 }
 
-func (writeMemory) RowBytes(row []any) int64 { return rowBytes(row) }
+func (writeMemory) RowBytes(boxed []any) (bytes int64) {
+	for _, v := range boxed {
+		bytes += rowBytes([]value.Value{row.Unbox(v)})
+	}
+	return bytes
+}

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Aggregate is an aggregate function with its arguments. The executor evaluates those,
@@ -27,16 +27,16 @@ type Aggregate struct {
 // Accumulator computes an aggregate over one group.
 type Accumulator interface {
 	// Add takes the arguments' values for one row, NULLs too. It does not keep the slice.
-	Add(env *Env, args []any) error
+	Add(env *Env, args []value.Value) error
 	// Result may be asked for between calls of Add, as a window does.
-	Result(env *Env) (any, error)
+	Result(env *Env) (value.Value, error)
 	// Bytes estimates the memory that it holds.
 	Bytes() int64
 }
 
 // Remover is an Accumulator that can take back a row exactly, as a sliding window needs.
 type Remover interface {
-	Remove(env *Env, args []any) error
+	Remove(env *Env, args []value.Value) error
 }
 
 // aggregateFunction is a line in the table of aggregates.
@@ -116,24 +116,22 @@ func settleCount(_ *Builder, a *Aggregate) {
 
 type counter int64
 
-func (c *counter) Add(_ *Env, args []any) error {
-	if !slices.ContainsFunc(args, isNil) {
+func (c *counter) Add(_ *Env, args []value.Value) error {
+	if !slices.ContainsFunc(args, value.Value.IsNull) {
 		*c++
 	}
 	return nil
 }
 
-func (c *counter) Remove(_ *Env, args []any) error {
-	if !slices.ContainsFunc(args, isNil) {
+func (c *counter) Remove(_ *Env, args []value.Value) error {
+	if !slices.ContainsFunc(args, value.Value.IsNull) {
 		*c--
 	}
 	return nil
 }
 
-func isNil(v any) bool { return v == nil }
-
-func (c *counter) Result(*Env) (any, error) { return int64(*c), nil }
-func (c *counter) Bytes() int64             { return cellBytes }
+func (c *counter) Result(*Env) (value.Value, error) { return value.Int(int64(*c)), nil }
+func (c *counter) Bytes() int64                     { return cellBytes }
 
 func settleTotal(_ *Builder, a *Aggregate) {
 	const digitsOfCount = 22
@@ -151,11 +149,10 @@ func settleTotal(_ *Builder, a *Aggregate) {
 
 // total is SUM or AVG. Exact terms give an exact result.
 type total struct {
-	of       *Aggregate
-	count    int64
-	integers integer // the part of the sum that has been cheap to add
-	exact    apd.Decimal
-	inexact  float64
+	of      *Aggregate
+	count   int64
+	exact   value.Sum
+	inexact float64
 }
 
 func newTotal(a *Aggregate) Accumulator {
@@ -168,46 +165,40 @@ func newTotal(a *Aggregate) Accumulator {
 // fixedTotal is a total of terms that all have the same places, so that one leaves no trace once it is removed.
 type fixedTotal struct{ total }
 
-func (t *fixedTotal) Remove(env *Env, args []any) (err error) {
-	if args[0] != nil {
+func (t *fixedTotal) Remove(_ *Env, args []value.Value) error {
+	if !args[0].IsNull() {
 		t.count--
-		_, err = apd.BaseContext.Sub(&t.exact, &t.exact, value{args[0], types.Null}.decimal(env))
-	}
-	return err
-}
-
-func (t *total) Add(env *Env, args []any) error {
-	if args[0] == nil {
-		return nil
-	}
-	t.count++
-	if n, ok := toInteger(args[0]); ok {
-		if sum, fits := t.integers.plus(n); fits {
-			t.integers = sum
-			return nil
-		}
-	}
-	if term := (value{args[0], types.Null}); kindOf(t.of.T) == kindFloat {
-		t.inexact += term.float(env)
-	} else {
-		add(&t.exact, &t.exact, term.decimal(env), false)
+		t.exact.Add(negated(args[0]))
 	}
 	return nil
 }
 
-func (t *total) Result(*Env) (any, error) {
-	if t.count == 0 {
-		return nil, nil
-	} else if sum := t.inexact + t.integers.float(); math.IsInf(sum, 0) || math.IsNaN(sum) {
-		return nil, sqlerr.Overflow.New("DOUBLE value is out of range in '%s(%.200s)'", t.of.Name, t.of.Args[0])
-	} else if kindOf(t.of.T) == kindFloat && t.of.Name == "avg" {
-		return sum / float64(t.count), nil
-	} else if kindOf(t.of.T) == kindFloat {
-		return sum, nil
+func (t *total) Add(_ *Env, args []value.Value) error {
+	switch args[0].Form() {
+	case value.FormNull:
+		return nil
+	case value.FormFloat:
+		t.inexact += args[0].Float()
+	default:
+		t.exact.Add(args[0])
 	}
-	sum := add(new(apd.Decimal), t.integers.decimal(), &t.exact, false)
+	t.count++
+	return nil
+}
+
+func (t *total) Result(*Env) (value.Value, error) {
+	if t.count == 0 {
+		return value.Null, nil
+	} else if sum := t.inexact + floatOfDecimal(t.exact.Total()); math.IsInf(sum, 0) || math.IsNaN(sum) {
+		return value.Null, sqlerr.Overflow.New("DOUBLE value is out of range in '%s(%.200s)'", t.of.Name, t.of.Args[0])
+	} else if kindOf(t.of.T) == kindFloat && t.of.Name == "avg" {
+		return value.Float(sum / float64(t.count)), nil
+	} else if kindOf(t.of.T) == kindFloat {
+		return value.Float(sum), nil
+	}
+	sum := t.exact.Total()
 	if t.of.Name == "avg" {
-		sum = divide(sum, apd.New(t.count, 0), quotientPlaces(max(scaleOf(t.of.Args[0].Type()), int(-sum.Exponent)), 0))
+		sum = value.DivideDecimal(sum, value.Int(t.count), quotientPlaces(max(scaleOf(t.of.Args[0].Type()), placesIn(sum)), 0))
 	}
 	return sum, nil
 }
@@ -230,7 +221,7 @@ func settleExtreme(_ *Builder, a *Aggregate) {
 type extreme struct {
 	order     Order
 	direction int
-	best      any
+	best      value.Value
 }
 
 func newExtreme(direction int) func(*Aggregate) Accumulator {
@@ -242,20 +233,20 @@ func newExtreme(direction int) func(*Aggregate) Accumulator {
 	}
 }
 
-func (e *extreme) Add(env *Env, args []any) error {
-	if args[0] == nil {
+func (e *extreme) Add(env *Env, args []value.Value) error {
+	if args[0].IsNull() {
 		return nil
-	} else if e.best != nil {
+	} else if !e.best.IsNull() {
 		if order, err := e.order.Compare(env, args[0], e.best); err != nil || order*e.direction <= 0 {
 			return err
 		}
 	}
-	e.best = args[0]
+	e.best = detached(args[0])
 	return nil
 }
 
-func (e *extreme) Result(*Env) (any, error) { return e.best, nil }
-func (e *extreme) Bytes() int64             { return cellBytes + ValueBytes(e.best) }
+func (e *extreme) Result(*Env) (value.Value, error) { return e.best, nil }
+func (e *extreme) Bytes() int64                     { return cellBytes + ValueBytes(e.best) }
 
 func settleBits(_ *Builder, a *Aggregate) {
 	a.T, a.Null, a.Args[0] = types.Uint64, false, coerce(a.Args[0], types.Uint64)
@@ -270,15 +261,15 @@ func newBitFold(op string, empty uint64) func(*Aggregate) Accumulator {
 	return func(*Aggregate) Accumulator { return &bitFold{bitOperators[op], empty} }
 }
 
-func (b *bitFold) Add(_ *Env, args []any) error {
+func (b *bitFold) Add(_ *Env, args []value.Value) error {
 	if n, ok := toInteger(args[0]); ok {
 		b.bits = b.fold(b.bits, n.bits())
 	}
 	return nil
 }
 
-func (b *bitFold) Result(*Env) (any, error) { return b.bits, nil }
-func (b *bitFold) Bytes() int64             { return cellBytes }
+func (b *bitFold) Result(*Env) (value.Value, error) { return value.Uint(b.bits), nil }
+func (b *bitFold) Bytes() int64                     { return cellBytes }
 
 func settleSpread(_ *Builder, a *Aggregate) { a.T, a.Args[0] = types.Float64, numeric(a.Args[0]) }
 
@@ -293,9 +284,9 @@ func newSpread(correction float64, root bool) func(*Aggregate) Accumulator {
 	return func(*Aggregate) Accumulator { return &spread{correction: correction, root: root} }
 }
 
-func (s *spread) Add(env *Env, args []any) error {
-	if args[0] != nil {
-		x := value{args[0], types.Null}.float(env)
+func (s *spread) Add(env *Env, args []value.Value) error {
+	if !args[0].IsNull() {
+		x := datum{args[0], types.Null}.float(env)
 		before := x - s.mean
 		s.count++
 		s.mean += before / s.count
@@ -304,16 +295,16 @@ func (s *spread) Add(env *Env, args []any) error {
 	return nil
 }
 
-func (s *spread) Result(*Env) (any, error) {
+func (s *spread) Result(*Env) (value.Value, error) {
 	switch variance := s.squares / (s.count - s.correction); {
 	case s.count <= s.correction:
-		return nil, nil
+		return value.Null, nil
 	case math.IsInf(variance, 0), math.IsNaN(variance):
-		return nil, sqlerr.Overflow.New("DOUBLE value is out of range in a variance")
+		return value.Null, sqlerr.Overflow.New("DOUBLE value is out of range in a variance")
 	case s.root:
-		return math.Sqrt(variance), nil
+		return value.Float(math.Sqrt(variance)), nil
 	default:
-		return variance, nil
+		return value.Float(variance), nil
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // This file settles the type in which operands are compared. It goes by their types, and by
@@ -115,11 +116,11 @@ func withoutDocuments(operands ...Expr) []Expr {
 	return operands
 }
 
-var documentAsScalar = &Function{Name: "cast", Eval: func(a *Arguments) any {
+var documentAsScalar = &Function{Name: "cast", Eval: func(a *Arguments) value.Value {
 	if kindOf(a.call.t) == kindText {
-		return a.Text(0)
+		return value.Text(a.Text(0))
 	}
-	if _, misfit := a.at(0).storedNumber("double"); misfit != nil && a.at(0).number() != "" {
+	if _, misfit := a.at(0).storedNumber("double"); misfit != nil && !value.Identical(a.at(0).number(), value.Text("")) {
 		a.Env.warn(errDocumentIsNoNumber.Number, "Invalid JSON value for CAST to DOUBLE from %.200s", a.call.args[0])
 	}
 	return a.at(0).convert(nil, a.call.t)
@@ -229,26 +230,26 @@ func anyDecimal() sql.Type { return decimalType(maxPrecision-maxScale, maxScale,
 // comparedDate reads a value that is compared with a date. A constant string must be a
 // date, and any other that is none is the zero date.
 func comparedDate(beside sql.Type, constant bool) *Function {
-	return &Function{Name: "as_datetime", Eval: func(a *Arguments) any {
+	return &Function{Name: "as_datetime", Eval: func(a *Arguments) value.Value {
 		x := a.at(0)
 		if kindOf(x.t) == kindYear { // which is a date with no month and no day
-			return partial.Date(x.count(nil), 0, 0)
+			return value.Time(partial.Date(x.count(nil), 0, 0))
 		} else if t, ok := x.asPartialDate(a.Env); ok {
-			return t
+			return value.Time(t)
 		} else if kindOf(x.t).isNumber() {
 			if r := x.moment(a.Env); r.ok && (!isZeroDate(r.Time) || x.decimal(nil).IsZero()) {
-				return r.Time
+				return value.Time(r.Time)
 			} else if d := r.incomplete; d != nil && d.clock == 0 && d.year > 0 && x.float(nil) >= leastDateNumber {
-				return partial.Date(d.year, d.month, d.day)
+				return value.Time(partial.Date(d.year, d.month, d.day))
 			}
-			return amongDates(x.decimal(nil), beside)
+			return value.Time(amongDates(x.decimal(nil), beside))
 		}
 		if t, ok := x.anyDate(a.Env); ok {
-			return t
+			return value.Time(t)
 		} else if constant {
 			a.Fail(sqlerr.WrongLiteral.New("Incorrect DATE value: '%.100s'", x.text()))
 		}
-		return types.ZeroTime
+		return value.Time(types.ZeroTime)
 	}}
 }
 
@@ -260,12 +261,12 @@ func amongDates(n *apd.Decimal, t sql.Type) time.Time {
 	}
 	first, end := time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC).Unix(), time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	seconds := sort.Search(int(end-first), func(i int) bool {
-		return value{time.Unix(first+int64(i), 0).UTC(), t}.decimal(nil).Cmp(n) > 0
+		return datum{value.Time(time.Unix(first+int64(i), 0).UTC()), t}.decimal(nil).Cmp(n) > 0
 	})
 	return time.Unix(first+int64(seconds), 0).UTC().Add(-time.Microsecond)
 }
 
-var comparedSpan = &Function{Name: "as_time", Eval: func(a *Arguments) any {
+var comparedSpan = &Function{Name: "as_time", Eval: func(a *Arguments) value.Value {
 	x := a.at(0)
 	span, ok, _ := x.anySpan(a.Env)
 	switch {
@@ -280,25 +281,25 @@ var comparedSpan = &Function{Name: "as_time", Eval: func(a *Arguments) any {
 }}
 
 // comparedYear reads 99, and 1999.1, as 1999. What a YEAR cannot hold stays the number that it is.
-var comparedYear = &Function{Name: "as_year", Eval: func(a *Arguments) any {
+var comparedYear = &Function{Name: "as_year", Eval: func(a *Arguments) value.Value {
 	if year, misfit := a.at(0).storeYear(a.Env); misfit == nil || misfit == truncated {
-		return value{year, types.Year}.decimal(nil)
+		return asDecimal(year)
 	}
-	return a.decimal(0)
+	return a.exact(0)
 }}
 
 // comparedMember returns the number of the value of t that a string equals, or else -1.
 func comparedMember(t sql.Type) *Function {
 	order := stringOrderOf(collationOf(t))
-	return &Function{Name: "as_member", Eval: func(a *Arguments) any {
+	return &Function{Name: "as_member", Eval: func(a *Arguments) value.Value {
 		text := a.Text(0)
 		if mustDecode(a.at(0).t, a.call.collation) {
 			text = decodeIfValid(a.call.collation.CharacterSet(), text)
 		}
-		if n, _ := findMembers(text, t); order.compare(integerText(integer{abs: n}, t), text) == 0 {
-			return n
+		if n, _ := findMembers(text, t); order.compare(memberText(n, t), text) == 0 {
+			return value.Uint(n)
 		}
-		return int64(-1)
+		return value.Int(-1)
 	}}
 }
 

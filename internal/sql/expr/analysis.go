@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // isOperator reports whether e is one of this package's nodes whose value follows from its operands'.
@@ -64,9 +66,9 @@ func Deterministic(e Expr) bool {
 
 // fold returns the value of an expression of constants, for a builder whose type depends on it.
 // It pins the Params in it.
-func (b *Builder) fold(e Expr) (_ value, ok bool) {
+func (b *Builder) fold(e Expr) (_ datum, ok bool) {
 	if !isConstant(e) || !Deterministic(e) {
-		return value{}, false
+		return datum{}, false
 	}
 	e = Replace(e, func(e Expr) Expr {
 		if p, ok := e.(*Param); ok {
@@ -76,11 +78,8 @@ func (b *Builder) fold(e Expr) (_ value, ok bool) {
 		return nil
 	})
 	env := &Env{Ctx: b.Ctx, Rules: b.Rules, quiet: true} // any warning or error will recur
-	v, err := e.Eval(env)
-	if err == nil {
-		v, err = fetch(env, v)
-	}
-	return value{v, e.Type()}, err == nil && v != nil
+	v, err := evalWhole(env, e)
+	return datum{v, e.Type()}, err == nil && !v.IsNull()
 }
 
 // ConstantNumber returns the value of an expression of constants, if that is a number. It pins the Params in it.
@@ -119,7 +118,7 @@ func Same(a, b Expr) bool {
 	return true
 }
 
-func sampleOf(e Expr) (v any, ok bool) {
+func sampleOf(e Expr) (v value.Value, ok bool) {
 	if p, isParam := e.(*Param); isParam {
 		return p.Sample, true
 	}
@@ -137,7 +136,7 @@ func sameShape(a, b Expr, constants *[][2]Expr) bool {
 			return true
 		}
 		*constants = append(*constants, [2]Expr{a, b})
-		return sameConstant(value{x, a.Type()}, value{y, b.Type()})
+		return sameConstant(datum{x, a.Type()}, datum{y, b.Type()})
 	}
 	c, isCall := a.(*call)
 	takesPaths := isCall && c.f.Name == "json_extract"
@@ -150,13 +149,12 @@ func sameShape(a, b Expr, constants *[][2]Expr) bool {
 func sameText(a, b Expr) bool {
 	x, _ := sampleOf(a)
 	y, _ := sampleOf(b)
-	text, ok := x.(string)
-	return ok && y == any(text) && kindOf(a.Type()) == kindText && kindOf(b.Type()) == kindText
+	return x.Form() == value.FormBytes && value.Identical(x, y) && kindOf(a.Type()) == kindText && kindOf(b.Type()) == kindText
 }
 
-func sameConstant(x, y value) bool {
-	if x.v == nil || y.v == nil {
-		return x.v == nil && y.v == nil
+func sameConstant(x, y datum) bool {
+	if x.v.IsNull() || y.v.IsNull() {
+		return x.v.IsNull() && y.v.IsNull()
 	}
 	return sameSort(x.t, y.t) && x.text() == y.text()
 }
@@ -242,7 +240,7 @@ func yieldsNull(e Expr, isNull func(ColumnID) bool) bool {
 	case *Column:
 		return isNull(e.ID)
 	case *Literal:
-		return e.Value == nil
+		return e.Value.IsNull()
 	case *Comparison:
 		if e.Op != NullSafeEqual {
 			decisive = e.Children()

@@ -11,6 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/value"
+
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -23,11 +26,11 @@ const shortParam = 255
 // Argument returns the value and the type of a parameter, which came through the protocol or was
 // lifted out of the text. Plans are keyed by these types, so there are few: a length is not part of one.
 // The value shares v's memory, which must never change, and must not be part of a larger buffer.
-func (b *Builder) Argument(v sqltypes.Value) (any, sql.Type, error) {
+func (b *Builder) Argument(v sqltypes.Value) (value.Value, sql.Type, error) {
 	text := encodings.BytesToString(v.Raw())
 	switch t := v.Type(); {
 	case t == sqltypes.Null:
-		return nil, types.Null, nil
+		return value.Null, types.Null, nil
 	case sqltypes.IsFloat(t):
 		return parseFloat(text)
 	case sqltypes.IsIntegral(t), t == sqltypes.Decimal:
@@ -37,20 +40,20 @@ func (b *Builder) Argument(v sqltypes.Value) (any, sql.Type, error) {
 		}
 		n, t, err := parse(text)
 		if err != nil {
-			return nil, nil, err
+			return value.Null, nil, err
 		}
 		return n, widestOfScale(t), nil
 	case t == sqltypes.Date, t == sqltypes.Datetime, t == sqltypes.Timestamp, t == sqltypes.Time:
 		typed := temporalParam(t, text)
 		// One that is no date stays text, for whatever uses it to refuse or to warn of.
-		if v, err := Store(&Env{Ctx: b.Ctx, quiet: true}, text, types.LongText, typed); err == nil {
+		if v, err := Store(&Env{Ctx: b.Ctx, quiet: true}, value.Text(text), types.LongText, typed); err == nil {
 			return v, typed, nil
 		}
 	}
 	if collation := b.connection(); !v.IsBinary() && v.Type() != sqltypes.Bit && collation != sql.Collation_binary {
-		return text, stringParam(collation, len(text)), nil
+		return value.Text(text), stringParam(collation, len(text)), nil
 	}
-	return asBytes(text), stringParam(sql.Collation_binary, len(text)), nil
+	return value.Text(text), stringParam(sql.Collation_binary, len(text)), nil
 }
 
 func stringParam(collation sql.CollationID, bytes int) sql.Type {
@@ -85,19 +88,19 @@ func temporalParam(sent querypb.Type, text string) sql.Type {
 
 var errIllegalValue = sqlerr.Code{Number: 1367, State: "22007"}
 
-func parseFloat(text string) (any, sql.Type, error) {
+func parseFloat(text string) (value.Value, sql.Type, error) {
 	f, err := strconv.ParseFloat(text, 64)
 	if err != nil || math.IsInf(f, 0) || math.IsNaN(f) {
-		return nil, nil, errIllegalValue.New("Illegal double '%.100s' value found during parsing", text)
+		return value.Null, nil, errIllegalValue.New("Illegal double '%.100s' value found during parsing", text)
 	}
-	return f, types.Float64, nil
+	return value.Float(f), types.Float64, nil
 }
 
-func parseNumber(text string) (any, sql.Type, error) {
+func parseNumber(text string) (value.Value, sql.Type, error) {
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return n, types.Int64, nil
+		return value.Int(n), types.Int64, nil
 	} else if n, err := strconv.ParseUint(text, 10, 64); err == nil {
-		return n, types.Uint64, nil
+		return value.Uint(n), types.Uint64, nil
 	} else if strings.ContainsAny(text, "eE") {
 		return parseFloat(text)
 	}
@@ -105,7 +108,7 @@ func parseNumber(text string) (any, sql.Type, error) {
 }
 
 // parseExact reads a decimal, with or without a point or an exponent. Only one that is too large becomes a double.
-func parseExact(text string) (any, sql.Type, error) {
+func parseExact(text string) (value.Value, sql.Type, error) {
 	if number, rest := cutNumber(text); number == "" || rest != "" {
 		return parseFloat(text)
 	}
@@ -116,9 +119,9 @@ func parseExact(text string) (any, sql.Type, error) {
 		d = rescale(d, 0, halfAway)
 	}
 	if -d.Exponent > maxScale && magnitude(d) <= maxPrecision-maxScale {
-		return d, longLiteral(), nil
+		return value.Wide(d), longLiteral(), nil
 	}
-	return d, decimalType(max(magnitude(d), 1), int(-d.Exponent), false), nil
+	return value.Wide(d), decimalType(max(magnitude(d), 1), int(-d.Exponent), false), nil
 }
 
 // Number returns the literal for a number as SQL spells it: an integer, a decimal, or with an exponent a double.
@@ -132,14 +135,14 @@ func (b *Builder) String(text string) *Literal { return stringLiteral(text, b.co
 
 func stringLiteral(text string, collation sql.CollationID) *Literal {
 	if collation == sql.Collation_binary {
-		return &Literal{asBytes(text), stringType(collation, len(text))}
+		return &Literal{value.Text(text), stringType(collation, len(text))}
 	}
-	return &Literal{text, stringType(collation, utf8.RuneCountInString(text))}
+	return &Literal{value.Text(text), stringType(collation, utf8.RuneCountInString(text))}
 }
 
 // Hexadecimal returns a literal such as x'41' or b'1000001'.
 func Hexadecimal(raw []byte) *Literal {
-	return &Literal{asBytes(string(raw)), hexadecimal{stringType(sql.Collation_binary, len(raw))}}
+	return &Literal{value.Text(string(raw)), hexadecimal{stringType(sql.Collation_binary, len(raw))}}
 }
 
 // Introduce returns _charset 'string': the bytes of a constant, taken for text in a collation.
@@ -158,13 +161,13 @@ func (b *Builder) Introduce(e Expr, collation sql.CollationID) (Expr, error) {
 		return text, nil
 	}
 	if l, ok := e.(*Literal); ok {
-		text, err := decode(value{l.Value, l.T}.text())
+		text, err := decode(datum{l.Value, l.T}.text())
 		return stringLiteral(text, collation), err
 	}
-	c := apply(&Function{Name: "introduce", Eval: func(a *Arguments) any {
+	c := apply(&Function{Name: "introduce", Eval: func(a *Arguments) value.Value {
 		text, err := decode(a.Text(0))
 		a.Fail(err)
-		return text
+		return value.Text(text)
 	}}, stringType(collation, widthOf(e)), e).printedAs("_" + charset.Name() + " %s")
 	c.level = coercible
 	return c, nil

@@ -5,12 +5,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Operator is an arithmetic operator, as it is written.
@@ -32,6 +32,7 @@ type arithmetic struct {
 	in          kind // what it computes in: kindSigned for any integers, kindDecimal or kindFloat
 	t           sql.Type
 	null        bool
+	unsigned    bool // t is
 }
 
 // numeric returns e as an integer, a decimal or a float, whatever it is.
@@ -142,7 +143,7 @@ func Headroom(t sql.Type) float64 {
 }
 
 // Approximate returns a number of a type that has Headroom as a double.
-func Approximate(v any, t sql.Type) float64 { return value{v, t}.float(nil) }
+func Approximate(v value.Value, t sql.Type) float64 { return datum{v, t}.float(nil) }
 
 func decimalResult(op Operator, left, right Expr) sql.Type {
 	l, r := scaleOf(left.Type()), scaleOf(right.Type())
@@ -160,46 +161,45 @@ func decimalResult(op Operator, left, right Expr) sql.Type {
 
 func (op Operator) divides() bool { return op == Divide || op == DivideInt || op == Remainder }
 
-func (a *arithmetic) Eval(env *Env) (any, error) {
+func (a *arithmetic) Eval(env *Env) (value.Value, error) {
 	left, err := a.left.Eval(env)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	right, err := a.right.Eval(env)
-	if err != nil || left == nil || right == nil {
-		return nil, err
+	if err != nil || left.IsNull() || right.IsNull() {
+		return value.Null, err
 	}
-	x, y := value{left, types.Null}, value{right, types.Null}
-	if a.op.divides() && y.isZero() {
+	if a.op.divides() && isZero(right) {
 		env.warn(sqlerr.DivisionByZero.Number, "Division by 0")
-		return nil, nil
+		return value.Null, nil
 	}
-	var result any
+	var result value.Value
 	var fits bool
 	switch a.in {
 	case kindFloat:
-		result, fits = a.ofFloats(x.float(env), y.float(env))
+		result, fits = a.ofFloats(bare(left).float(env), bare(right).float(env))
 	case kindDecimal:
-		result, fits = a.ofDecimals(x.decimal(env), y.decimal(env))
+		result, fits = a.ofDecimals(left, right)
 	default:
 		n, _ := toInteger(left)
 		m, _ := toInteger(right)
 		result, fits = a.ofIntegers(n, m)
 	}
 	if !fits {
-		return nil, errOverflow(a.t, a)
+		return value.Null, errOverflow(a.t, a)
 	}
 	return result, nil
 }
 
-func (x value) isZero() bool {
-	if d, ok := x.v.(*apd.Decimal); ok {
-		return d.IsZero()
+func isZero(number value.Value) bool {
+	if number.Form() == value.FormFloat {
+		return number.Float() == 0
 	}
-	return x.float(nil) == 0
+	return signOf(number) == 0
 }
 
-func (a *arithmetic) ofIntegers(x, y integer) (_ any, fits bool) {
+func (a *arithmetic) ofIntegers(x, y integer) (_ value.Value, fits bool) {
 	switch a.op {
 	case Plus:
 		x, fits = x.plus(y)
@@ -213,12 +213,12 @@ func (a *arithmetic) ofIntegers(x, y integer) (_ any, fits bool) {
 		x, fits = integer{abs: x.abs % y.abs}.withSign(x.negative), true
 	}
 	if !fits {
-		return nil, false
+		return value.Null, false
 	}
-	return x.as(a.t.Type() == sqltypes.Uint64)
+	return x.as(a.unsigned)
 }
 
-func (a *arithmetic) ofFloats(x, y float64) (_ any, fits bool) {
+func (a *arithmetic) ofFloats(x, y float64) (_ value.Value, fits bool) {
 	switch a.op {
 	case Plus:
 		x += y
@@ -231,38 +231,41 @@ func (a *arithmetic) ofFloats(x, y float64) (_ any, fits bool) {
 	default:
 		x = math.Mod(x, y)
 	}
-	return x, !math.IsInf(x, 0)
+	return value.Float(x), !math.IsInf(x, 0)
 }
 
-func (a *arithmetic) ofDecimals(x, y *apd.Decimal) (_ any, fits bool) {
-	var result *apd.Decimal
+func (a *arithmetic) ofDecimals(x, y value.Value) (result value.Value, fits bool) {
 	switch a.op {
-	case Plus, Minus:
-		result = add(new(apd.Decimal), x, y, a.op == Minus)
+	case Plus:
+		result = value.AddDecimal(x, y)
+	case Minus:
+		result = value.SubtractDecimal(x, y)
 	case Times:
-		result = multiply(x, y)
+		result = value.MultiplyDecimal(x, y)
 	case Divide:
-		result = divide(x, y, quotientPlaces(ownPlaces(x, a.left.Type()), ownPlaces(y, a.right.Type())))
-	case DivideInt:
-		if n, fits := wholeOf(divide(x, y, 0)); fits {
-			return n.as(a.t.Type() == sqltypes.Uint64)
+		result = value.DivideDecimal(x, y, quotientPlaces(ownPlaces(x, a.left.Type()), ownPlaces(y, a.right.Type())))
+	case DivideInt: // whose operands may be doubles
+		if n, fits := wholeOf(value.DivideDecimal(bare(x).exact(nil), bare(y).exact(nil), 0)); fits {
+			return n.as(a.unsigned)
 		}
-		return nil, false
+		return value.Null, false
 	default:
-		result = add(new(apd.Decimal), x, multiply(divide(x, y, 0), y), true)
+		result = value.SubtractDecimal(x, value.MultiplyDecimal(value.DivideDecimal(x, y, 0), y))
 	}
-	if result.Exponent < -workingDigits {
-		result = rescale(result, workingDigits, halfAway)
+	if _, _, small := result.Scaled(); small {
+		return result, true
+	} else if placesIn(result) > workingDigits {
+		result = value.Rescale(result, workingDigits, halfAway)
 	}
-	return result, result.Exponent <= 0 && result.Coeff.IsUint64() || magnitude(result) <= workingDigits
+	return result, magnitude(result.Wide()) <= workingDigits
 }
 
 // ownPlaces returns the places that a decimal is computed and stored with. Whatever is made from a placeholder is shown with more: see fullDecimal.
-func ownPlaces(d *apd.Decimal, t sql.Type) int {
+func ownPlaces(v value.Value, t sql.Type) int {
 	if scale := scaleOf(t); scale < maxScale && !isUnpadded(t) {
-		return max(scale, int(-d.Exponent))
+		return max(scale, placesIn(v))
 	}
-	return max(0, int(-d.Exponent))
+	return placesIn(v)
 }
 
 func (a *arithmetic) Type() sql.Type   { return a.t }
@@ -271,7 +274,7 @@ func (a *arithmetic) Children() []Expr { return []Expr{a.left, a.right} }
 func (a *arithmetic) String() string   { return fmt.Sprintf("(%s %s %s)", a.left, a.op, a.right) }
 
 func (a *arithmetic) WithChildren(children []Expr) Expr {
-	return &arithmetic{a.op, children[0], children[1], a.in, a.t, a.op.divides() || anyNullable(children)}
+	return &arithmetic{a.op, children[0], children[1], a.in, a.t, a.op.divides() || anyNullable(children), a.t.Type() == sqltypes.Uint64}
 }
 
 // Opposite returns -e.
@@ -289,12 +292,12 @@ func (b *Builder) Opposite(e Expr) Expr {
 	return apply(negation, t, e).printedAs("-%s")
 }
 
-var negation = &Function{Name: "-", Eval: func(a *Arguments) any {
+var negation = &Function{Name: "-", Eval: func(a *Arguments) value.Value {
 	switch kindOf(a.call.t) {
 	case kindFloat:
-		return -a.Float(0)
+		return value.Float(-a.Float(0))
 	case kindDecimal:
-		return new(apd.Decimal).Neg(a.decimal(0))
+		return negated(a.exact(0))
 	}
 	return a.integer(a.whole(0).negated(), true)
 }}
@@ -319,7 +322,7 @@ func (b *Builder) Bits(op string, operands ...Expr) Expr {
 		data = operands[:1]
 	}
 	if every(data, kindBytes.is) && slices.ContainsFunc(data, isBinaryString) {
-		f := &Function{Name: op, Size: times(1), Eval: func(a *Arguments) any { return bitsOfStrings(a, op) }}
+		f := &Function{Name: op, Size: times(1), Eval: func(a *Arguments) value.Value { return bitsOfStrings(a, op) }}
 		return apply(f, stringType(sql.Collation_binary, widthOf(operands[0])), operands...).printedAs(format)
 	}
 	operands = slices.Clone(operands)
@@ -327,11 +330,11 @@ func (b *Builder) Bits(op string, operands ...Expr) Expr {
 		operands[i] = b.withinBigint(asNumber(e, types.Uint64))
 	}
 	compute := bitOperators[op]
-	f := &Function{Name: op, Eval: func(a *Arguments) any {
+	f := &Function{Name: op, Eval: func(a *Arguments) value.Value {
 		if len(a.values) == 1 {
-			return compute(a.bits(0), 0)
+			return value.Uint(compute(a.bits(0), 0))
 		}
-		return compute(a.bits(0), a.bits(1))
+		return value.Uint(compute(a.bits(0), a.bits(1)))
 	}}
 	return apply(f, types.Uint64, operands...).printedAs(format)
 }
@@ -341,7 +344,7 @@ func isBinaryString(e Expr) bool { return kindOf(e.Type()) == kindBytes && !isHe
 
 var errUnequalBits = sqlerr.Code{Number: 3513, State: "HY000"}
 
-func bitsOfStrings(a *Arguments, op string) any {
+func bitsOfStrings(a *Arguments, op string) value.Value {
 	x, y := a.Text(0), a.Text(len(a.values)-1)
 	result := make([]byte, len(x))
 	if op == "<<" || op == ">>" {
@@ -359,7 +362,7 @@ func bitsOfStrings(a *Arguments, op string) any {
 			from := i + shift>>3
 			result[i] = byte((at(from)<<8 | at(from+1)) << (shift & 7) >> 8)
 		}
-		return result
+		return value.Bytes(result)
 	} else if len(x) != len(y) {
 		return a.Fail(errUnequalBits.New("Binary operands of bitwise operators must be of equal length"))
 	}
@@ -367,5 +370,5 @@ func bitsOfStrings(a *Arguments, op string) any {
 	for i := range result {
 		result[i] = byte(compute(uint64(x[i]), uint64(y[i])))
 	}
-	return result
+	return value.Bytes(result)
 }

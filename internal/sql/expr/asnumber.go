@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Where a number is wanted, Varve converts an expression's value, and MySQL asks the expression itself. Four kinds tell those apart:
@@ -142,9 +143,9 @@ func (b *Builder) withinBigint(e Expr) Expr {
 	return apply(checkBigint, types.Float64, e).printedAs("%s")
 }
 
-var checkBigint = &Function{Name: "within_bigint", Eval: func(a *Arguments) any {
+var checkBigint = &Function{Name: "within_bigint", Eval: func(a *Arguments) value.Value {
 	if f := a.Float(0); math.MinInt64 <= f && f < math.MaxInt64 {
-		return f
+		return value.Float(f)
 	}
 	return a.Fail(errOverflow(types.Int64, a.call))
 }}
@@ -184,9 +185,9 @@ func asOperand(e Expr, letter rune) Expr {
 
 // unambiguousMember passes on the text of a member, if that is also its position.
 func unambiguousMember(members sql.Type) *Function {
-	return &Function{Name: "unambiguous_member", Eval: func(a *Arguments) any {
+	return &Function{Name: "unambiguous_member", Eval: func(a *Arguments) value.Value {
 		if n, _ := findMembers(a.Text(0), members); float64(n) == a.at(0).float(nil) {
-			return a.Text(0)
+			return value.Text(a.Text(0))
 		}
 		return a.Fail(sqlerr.Unsupported.New("Reading %.80s as a number is not supported with GROUP BY, as in MySQL it may give an ENUM's or a SET's position "+
 			"or its text; inside the MIN or the MAX, write e + 0 for the one or CONCAT(e) for the other", a.call.args[0]))
@@ -194,9 +195,9 @@ func unambiguousMember(members sql.Type) *Function {
 }
 
 var (
-	wholePart = &Function{Name: "whole_part", Eval: func(a *Arguments) any { return math.Trunc(a.Float(0)) }}
+	wholePart = &Function{Name: "whole_part", Eval: func(a *Arguments) value.Value { return value.Float(math.Trunc(a.Float(0))) }}
 	// A column has only the choice's value, and does not know which result that came from.
-	lostNumber = &Function{Name: "lost_number", Eval: func(a *Arguments) any {
+	lostNumber = &Function{Name: "lost_number", Eval: func(a *Arguments) value.Value {
 		return a.Fail(sqlerr.Unsupported.New("Reading %.80s as a number is not supported, as it is an IF or a CASE that has given a date, a time or an ENUM "+
 			"another type; add 0 to that result inside the IF or the CASE, or write CAST(... AS CHAR) around it", a.call.args[0]))
 	}}

@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 func BenchmarkEval(b *testing.B) {
@@ -14,7 +16,7 @@ func BenchmarkEval(b *testing.B) {
 	build := &Builder{Ctx: ctx}
 	id, price := &Column{ID: 1, Name: "id", T: types.Int64}, &Column{ID: 2, Name: "price", T: decimalType(10, 2, false)}
 	name, made := &Column{ID: 3, Name: "name", T: stringType(sql.Collation_utf8mb4_general_ci, 40)}, &Column{ID: 4, Name: "made", T: momentType(0)}
-	row := []any{nil, int32(1234), number("1234.56").Value, "special requests of the customer", time.Date(2024, 2, 29, 1, 2, 3, 0, time.UTC)}
+	row := []value.Value{value.Null, value.Int(1234), number("1234.56").Value, value.Text("special requests of the customer"), value.Time(time.Date(2024, 2, 29, 1, 2, 3, 0, time.UTC))}
 	for _, e := range []Expr{
 		must(build.Compare(Equal, id, number("7"))),
 		must(build.Compare(Less, price, number("24"))),

@@ -3,8 +3,10 @@ package expr
 import (
 	"math"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Bounds are what DOUBLE(5,2) and DECIMAL UNSIGNED say, and go-mysql-server's types cannot.
@@ -14,9 +16,9 @@ type Bounds struct {
 }
 
 // Store is the function Store, for a type that has these bounds.
-func (b Bounds) Store(env *Env, v any, from, to sql.Type) (any, error) {
+func (b Bounds) Store(env *Env, v value.Value, from, to sql.Type) (value.Value, error) {
 	v, err := Store(env, v, from, to)
-	v, fits := b.Apply(v)
+	v, fits := b.Apply(v, to)
 	if err == nil && !fits {
 		err = outOfRange
 	}
@@ -24,17 +26,18 @@ func (b Bounds) Store(env *Env, v any, from, to sql.Type) (any, error) {
 }
 
 // Apply returns the nearest value that is within the bounds, and whether that took no more than rounding.
-func (b Bounds) Apply(v any) (_ any, fits bool) {
-	switch n := v.(type) {
-	case *apd.Decimal:
-		if b.Unsigned && n.Sign() < 0 {
-			return apd.New(0, n.Exponent), false
+func (b Bounds) Apply(v value.Value, t sql.Type) (_ value.Value, fits bool) {
+	switch v.Form() {
+	case value.FormDecimal:
+		if b.Unsigned && signOf(v) < 0 {
+			return value.Decimal(0, placesIn(v)), false
 		}
-	case float32:
-		f, fits := b.applyToFloat(float64(n))
-		return float32(f), fits
-	case float64:
-		return b.applyToFloat(n)
+	case value.FormFloat:
+		f, fits := b.applyToFloat(v.Float())
+		if t.Type() == sqltypes.Float32 {
+			f = float64(float32(f))
+		}
+		return value.Float(f), fits
 	}
 	return v, true
 }

@@ -4,13 +4,12 @@ import (
 	"context"
 	"math"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/encodings"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Go cannot refuse an allocation, so whatever may allocate out of proportion to its operands
@@ -55,9 +54,8 @@ func (env *Env) afford(bytes int64) error {
 }
 
 // keep counts a value as waiting, and returns what to subtract from waitingBytes once it is dropped.
-func (env *Env) keep(v any) (bytes int64, err error) {
-	switch v.(type) {
-	case string, []byte, types.JSONDocument:
+func (env *Env) keep(v value.Value) (bytes int64, err error) {
+	if form := v.Form(); form == value.FormBytes || form == value.FormDocument {
 		bytes = ValueBytes(v)
 	}
 	if bytes < smallBytes {
@@ -70,47 +68,54 @@ func (env *Env) keep(v any) (bytes int64, err error) {
 }
 
 // KeepComputed counts a value that is kept while more are computed, such as a row's generated column, until Drop is given the result.
-func (env *Env) KeepComputed(v any) (bytes int64, err error) { return env.keep(v) }
+func (env *Env) KeepComputed(v value.Value) (bytes int64, err error) { return env.keep(v) }
 
 // Drop undoes KeepComputed.
 func (env *Env) Drop(bytes int64) { env.waitingBytes -= bytes }
 
 // ValueBytes estimates the memory that a value holds. One that is still in the store holds little.
-func ValueBytes(v any) (bytes int64) {
-	addValueBytes(&bytes, v, 0)
+func ValueBytes(v value.Value) int64 {
+	switch v.Form() {
+	case value.FormBytes:
+		return cellBytes + int64(len(v.Bytes()))
+	case value.FormBlob:
+		return 6 * cellBytes // with its reference, and what fetches it
+	case value.FormDocument:
+		if u := row.UnparsedOf(v); u != nil { // which may yet be parsed, and then keeps about a third of what that takes
+			return cellBytes + int64(len(u.Text())) + parsedBytes(encodings.BytesToString(u.Text()))/3
+		}
+		doc, _ := row.DocumentOf(v)
+		return cellBytes + memberBytes(doc)
+	}
+	return cellBytes
+}
+
+// memberBytes is ValueBytes for a parsed document, or a part of one.
+func memberBytes(member any) (bytes int64) {
+	addMemberBytes(&bytes, member, 1)
 	return bytes
 }
 
-// addValueBytes gives up early, as a document that shares its parts may be vast when spelled out.
-func addValueBytes(bytes *int64, v any, depth int) {
+// addMemberBytes gives up early, as a document that shares its parts may be vast when spelled out.
+func addMemberBytes(bytes *int64, v any, depth int) {
 	*bytes += cellBytes
-	if depth > maxStoredDepth || depth > 0 && *bytes > 4*MaxValueBytes {
+	if depth > maxStoredDepth || *bytes > 4*MaxValueBytes {
 		*bytes = unaffordable
 		return
 	}
 	switch v := v.(type) {
 	case string:
 		*bytes += int64(len(v))
-	case []byte:
-		*bytes += int64(len(v))
-	case types.JSONDocument:
-		addValueBytes(bytes, v.Val, depth+1)
-	case *row.Unparsed: // which may yet be parsed, and then keeps about a third of what that takes
-		*bytes += int64(len(v.Text())) + parsedBytes(encodings.BytesToString(v.Text()))/3
 	case document.Typed:
-		addValueBytes(bytes, v.Value, depth)
-	case sql.AnyWrapper:
-		*bytes += 5 * cellBytes // its reference, and what fetches it
-	case types.GeometryValue:
-		*bytes += int64(len(v.Serialize()))
+		addMemberBytes(bytes, v.Value, depth)
 	case []any:
 		for _, element := range v {
-			addValueBytes(bytes, element, depth+1)
+			addMemberBytes(bytes, element, depth+1)
 		}
 	case map[string]any:
 		for key, element := range v {
 			*bytes += cellBytes + int64(len(key))
-			addValueBytes(bytes, element, depth+1)
+			addMemberBytes(bytes, element, depth+1)
 		}
 	}
 }

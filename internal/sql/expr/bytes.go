@@ -43,7 +43,7 @@ func decodeIfValid(charset sql.CharacterSetID, raw string) string {
 }
 
 // asTextIn returns bytes as text in a collation, or else as they are.
-func (x value) asTextIn(collation sql.CollationID) (text string, valid bool) {
+func (x datum) asTextIn(collation sql.CollationID) (text string, valid bool) {
 	raw := x.text()
 	if !mustDecode(x.t, collation) {
 		return raw, utf8.ValidString(raw)
@@ -76,8 +76,8 @@ func isRawLiteral(e Expr) bool {
 	if !ok {
 		return false
 	}
-	raw, ok := l.Value.([]byte)
-	return ok && !utf8.Valid(raw)
+	raw, ok := asString(l.Value)
+	return ok && kindOf(l.T) == kindBytes && !utf8.ValidString(raw)
 }
 
 // spellsNoText returns the test for a raw literal that is no text in a collation.
@@ -86,7 +86,7 @@ func spellsNoText(collation sql.CollationID) func(Expr) bool {
 		if !isRawLiteral(e) {
 			return false
 		}
-		_, valid := value{e.(*Literal).Value, e.Type()}.asTextIn(collation)
+		_, valid := datum{e.(*Literal).Value, e.Type()}.asTextIn(collation)
 		return !valid
 	}
 }

@@ -6,11 +6,12 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // call applies a function to the values of its arguments.
@@ -50,7 +51,7 @@ func (c *call) name() string {
 
 var spareArguments = sync.Pool{New: func() any { return new(Arguments) }}
 
-func (c *call) Eval(env *Env) (any, error) {
+func (c *call) Eval(env *Env) (value.Value, error) {
 	a := spareArguments.Get().(*Arguments)
 	a.Env, a.call = env, c
 	result := a.run()
@@ -63,26 +64,27 @@ func (c *call) Eval(env *Env) (any, error) {
 	*a = Arguments{values: a.values[:0]}
 	spareArguments.Put(a)
 	if err != nil {
-		return nil, err
-	}
-	if text, ok := result.(string); ok && kindOf(c.t) == kindBytes {
-		return asBytes(text), nil
+		return value.Null, err
 	}
 	return result, nil
 }
 
-func (a *Arguments) run() any {
+func (a *Arguments) run() value.Value {
 	f := a.call.f
 	if f.Traits&seeks != 0 {
 		a.takeUnparsed()
 	}
 	for _, e := range a.call.args[len(a.values):] {
 		v, err := e.Eval(a.Env)
-		_, unread := v.(sql.AnyWrapper)
-		if err == nil && f.Traits&lazy == 0 {
-			v, err = fetch(a.Env, v)
+		if err == nil && v.Form() < value.FormBytes && !v.IsNull() { // as most are
+			a.values = append(a.values, v)
+			continue
 		}
-		if err != nil || v == nil && f.Traits&TakesNull == 0 {
+		unread := isUnread(v)
+		if err == nil && (f.Traits&lazy == 0 || !unread) {
+			v, err = fetch(a.Env, a.Env.remember(e, v), e.Type())
+		}
+		if err != nil || v.IsNull() && f.Traits&TakesNull == 0 {
 			return a.Fail(err)
 		}
 		a.values = append(a.values, v)
@@ -90,11 +92,11 @@ func (a *Arguments) run() any {
 			a.keep(v)
 		}
 		if a.err != nil {
-			return nil
+			return value.Null
 		}
 	}
 	if f.Size != nil && !a.reserve(f.Size(a)) {
-		return nil
+		return value.Null
 	}
 	return f.Eval(a)
 }
@@ -128,17 +130,17 @@ type Arguments struct {
 	Env *Env
 
 	call      *call
-	values    []any
+	values    []value.Value
 	keptBytes int64
 	err       error
 }
 
-// Fail has the call fail, unless err is nil or it has failed already. It returns nil, for Eval to return.
-func (a *Arguments) Fail(err error) any {
+// Fail has the call fail, unless err is nil or it has failed already. It returns NULL, for Eval to return.
+func (a *Arguments) Fail(err error) value.Value {
 	if a.err == nil {
 		a.err = err
 	}
-	return nil
+	return value.Null
 }
 
 // proceeds is for a loop that may be long. It reports whether the call has neither failed nor been interrupted.
@@ -148,16 +150,24 @@ func (a *Arguments) proceeds() bool {
 }
 
 // keep counts a value until the call ends.
-func (a *Arguments) keep(v any) {
+func (a *Arguments) keep(v value.Value) {
 	bytes, err := a.Env.keep(v)
 	a.keptBytes += bytes
 	a.Fail(err)
 }
 
+// fetch reads an argument of a lazy function. If it returns false, the call has failed.
+func (a *Arguments) fetch(i int) bool {
+	v, err := fetch(a.Env, a.values[i], a.at(i).t)
+	a.values[i] = v
+	a.Fail(err)
+	return err == nil
+}
+
 // Len returns how many arguments there are.
 func (a *Arguments) Len() int { return len(a.values) }
 
-func (a *Arguments) at(i int) value { return value{a.values[i], a.call.args[i].Type()} }
+func (a *Arguments) at(i int) datum { return datum{a.values[i], a.call.args[i].Type()} }
 
 // readsBytes reports whether an argument is a string of a call whose strings are binary. It need not have had a say in that.
 func (c *call) readsBytes(i int) bool {
@@ -167,7 +177,7 @@ func (c *call) readsBytes(i int) bool {
 // Text reads an argument as a string. That is its bytes, if the call's strings are binary.
 func (a *Arguments) Text(i int) string {
 	x := a.at(i)
-	if doc, ok := x.v.(types.JSONDocument); ok && !a.reserve(printedBytes(doc.Val, 0, false)) {
+	if doc, ok := row.DocumentOf(x.v); ok && !a.reserve(printedBytes(doc, 0, false)) {
 		return ""
 	} else if a.call.readsBytes(i) {
 		return a.raw(i)
@@ -191,11 +201,11 @@ func (a *Arguments) raw(i int) string {
 // Float reads an argument as a double.
 func (a *Arguments) Float(i int) float64 { return a.at(i).float(a.Env) }
 
-func (a *Arguments) decimal(i int) *apd.Decimal { return a.at(i).decimal(a.Env) }
+func (a *Arguments) exact(i int) value.Value { return a.at(i).exact(a.Env) }
 
 // bits cuts a double to the largest BIGINT in silence if the statement gave it, as MySQL does.
 func (a *Arguments) bits(i int) uint64 {
-	if f, ok := a.values[i].(float64); ok && f >= math.MaxInt64 && IsGiven(a.call.args[i]) {
+	if v := a.values[i]; v.Form() == value.FormFloat && v.Float() >= math.MaxInt64 && a.at(i).t.Type() != sqltypes.Float32 && IsGiven(a.call.args[i]) {
 		return math.MaxInt64
 	}
 	return a.at(i).bits(a.Env)
@@ -214,14 +224,14 @@ func (a *Arguments) count(i, otherwise int) int {
 	return a.at(i).count(a.Env)
 }
 
-func (x value) count(env *Env) int {
+func (x datum) count(env *Env) int {
 	n, _ := x.whole(env)
 	n.abs = min(n.abs, math.MaxInt32)
 	return int(n.bits())
 }
 
 // integer returns n in the type of the result, or fails if it is out of that range.
-func (a *Arguments) integer(n integer, fits bool) any {
+func (a *Arguments) integer(n integer, fits bool) value.Value {
 	if v, ok := n.as(kindOf(a.call.t) == kindUnsigned); ok && fits {
 		return v
 	}
@@ -231,11 +241,11 @@ func (a *Arguments) integer(n integer, fits bool) any {
 // size bounds the bytes of an argument's text.
 func (a *Arguments) size(i int) int64 {
 	const ofNumber = 100
-	if doc, ok := a.values[i].(types.JSONDocument); ok {
-		return printedBytes(doc.Val, 0, false)
+	if doc, ok := row.DocumentOf(a.values[i]); ok {
+		return printedBytes(doc, 0, false)
 	} else if s, ok := asString(a.values[i]); ok {
 		return int64(len(s))
-	} else if k := kindOf(a.call.args[i].Type()); a.values[i] != nil && (k.hasMembers() || k == kindOpaque) {
+	} else if k := kindOf(a.call.args[i].Type()); !a.values[i].IsNull() && k.hasMembers() {
 		return int64(len(a.at(i).text()))
 	}
 	return ofNumber

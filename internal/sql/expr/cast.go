@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // coerce returns e in a type that is wide enough for it.
@@ -48,67 +49,64 @@ func castName(t sql.Type) string {
 }
 
 var (
-	coercion = &Function{Name: "cast", Traits: lazy, Eval: func(a *Arguments) any {
+	coercion = &Function{Name: "cast", Traits: lazy, Eval: func(a *Arguments) value.Value {
 		from, to := a.at(0).t, a.call.t
-		if _, large := a.values[0].(sql.AnyWrapper); large && kindOf(from) == kindOf(to) {
+		if isUnread(a.values[0]) && kindOf(from) == kindOf(to) {
 			return a.values[0]
-		}
-		v, err := fetch(a.Env, a.values[0])
-		a.values[0] = v
-		if err != nil {
-			return a.Fail(err)
+		} else if !a.fetch(0) {
+			return value.Null
 		}
 		switch kindOf(to) {
 		case kindText:
 			if kindOf(from) == kindBytes {
-				return a.bytesAsText()
+				return value.Text(a.bytesAsText())
 			}
-			return a.Text(0)
+			return value.Text(a.Text(0))
 		case kindBytes:
-			return a.raw(0)
+			return value.Text(a.raw(0))
 		case kindSigned:
-			return int64(a.bits(0))
+			return value.Int(int64(a.bits(0)))
 		}
 		return a.at(0).convert(a.Env, to)
 	}}
 	castToTime = &Function{Name: "cast", Traits: MayBeNull, Eval: toResultType}
 )
 
-func toResultType(a *Arguments) any { return a.at(0).convert(a.Env, a.call.t) }
+func toResultType(a *Arguments) value.Value { return a.at(0).convert(a.Env, a.call.t) }
 
-// convert reads x as a value of another type, as CAST does. It is nil only for a date or a TIME that is none.
-func (x value) convert(env *Env, to sql.Type) any {
+// convert reads x as a value of another type, as CAST does. It is NULL only for a date or a TIME that is none.
+func (x datum) convert(env *Env, to sql.Type) value.Value {
 	switch k := kindOf(to); k {
 	case kindSigned:
-		return int64(x.bits(env))
+		return value.Int(int64(x.bits(env)))
 	case kindUnsigned, kindBit:
-		return x.bits(env)
+		return value.Uint(x.bits(env))
 	case kindDecimal:
 		if hasHiddenPlaces(to) {
-			return x.decimal(env)
+			return asDecimal(x.exact(env))
 		}
-		return rescale(x.decimal(env), scaleOf(to), halfAway)
+		return value.Rescale(x.exact(env), scaleOf(to), halfAway)
 	case kindFloat:
 		if to.Type() == sqltypes.Float32 {
-			return float32(x.float(env))
+			return value.Float(float64(float32(x.float(env))))
 		}
-		return x.float(env)
+		return value.Float(x.float(env))
 	case kindText:
-		return x.text()
+		return value.Text(x.text())
 	case kindBytes:
-		return asBytes(x.raw(env))
+		return value.Text(x.raw(env))
 	case kindDate, kindMoment:
 		if t, ok := x.asPartialDate(env); ok {
-			return t
+			return value.Time(t)
 		} else if t, ok := x.permittedDate(env); ok && roundMoment(t, to).Year() <= 9999 {
-			return roundMoment(t, to)
+			return value.Time(roundMoment(t, to))
 		}
-		return nil
+		return value.Null
 	case kindSpan:
 		if span, ok := x.span(env); ok {
 			return spanValue(clampSpan(span.Round(timespan.Of(scaleOf(to)).Unit())))
 		}
-		return nil
+		return value.Null
 	}
 	return x.v
 }
@@ -156,33 +154,33 @@ func (b *Builder) Convert(e Expr, to sql.Type) Expr {
 }
 
 var (
-	castToDecimal = &Function{Name: "cast_decimal", Eval: func(a *Arguments) any {
-		d, fits := fitDecimal(a.decimal(0), a.call.t.(sql.DecimalType))
+	castToDecimal = &Function{Name: "cast_decimal", Eval: func(a *Arguments) value.Value {
+		d, fits := fitDecimal(a.exact(0), a.call.t.(sql.DecimalType))
 		if !fits {
 			a.Env.warn(errOutOfRange.Number, "Out of range value for column '%.200s' at row 1", a.call)
 		}
 		return d
 	}}
-	castToUnsigned = &Function{Name: "cast_unsigned", Eval: func(a *Arguments) any {
-		if isDouble(a.at(0).number()) && a.Env.Rules != OldTableRules { // MySQL makes it a signed integer first
-			return a.bits(0)
+	castToUnsigned = &Function{Name: "cast_unsigned", Eval: func(a *Arguments) value.Value {
+		if a.at(0).number().Form() == value.FormFloat && a.Env.Rules != OldTableRules { // MySQL makes it a signed integer first
+			return value.Uint(a.bits(0))
 		}
 		n := a.whole(0)
 		n, _ = n.clamp(64, !n.negative)
-		return n.bits()
+		return value.Uint(n.bits())
 	}}
-	castToFloat32 = &Function{Name: "cast_float", Eval: func(a *Arguments) any {
+	castToFloat32 = &Function{Name: "cast_float", Eval: func(a *Arguments) value.Value {
 		if f := a.Float(0); math.Abs(f) <= math.MaxFloat32 {
-			return float32(f)
+			return value.Float(float64(float32(f)))
 		}
 		return a.Fail(errOverflow(types.Float64, a.call))
 	}}
-	castToYear = &Function{Name: "cast_year", Traits: MayBeNull, Eval: func(a *Arguments) any {
+	castToYear = &Function{Name: "cast_year", Traits: MayBeNull, Eval: func(a *Arguments) value.Value {
 		year, misfit := a.at(0).storeYear(a.Env)
 		if misfit != nil {
 			a.Env.warn(sqlerr.WrongValue.Number, "Truncated incorrect YEAR value: '%.128s'", a.Text(0))
 			if misfit.code != errTruncated {
-				return nil
+				return value.Null
 			}
 		}
 		return year
@@ -204,9 +202,9 @@ func (b *Builder) ConvertString(e Expr, collation sql.CollationID, length int) (
 		width = widthIn(collation, e)
 	}
 	t := stringType(collation, width)
-	f := &Function{Name: "cast_string" + strconv.Itoa(length), Eval: func(a *Arguments) any { return castToBytes(a, length) }}
+	f := &Function{Name: "cast_string" + strconv.Itoa(length), Eval: func(a *Arguments) value.Value { return castToBytes(a, length) }}
 	if collation != sql.Collation_binary {
-		f.Eval = func(a *Arguments) any { return castToText(a, fromBytes, length) }
+		f.Eval = func(a *Arguments) value.Value { return castToText(a, fromBytes, length) }
 		if fromBytes {
 			f.Traits = MayBeNull
 		}
@@ -214,31 +212,31 @@ func (b *Builder) ConvertString(e Expr, collation sql.CollationID, length int) (
 	return apply(f, t, e).printedAs("cast(%s as " + castName(t) + ")"), nil
 }
 
-func castToBytes(a *Arguments, length int) any {
+func castToBytes(a *Arguments, length int) value.Value {
 	switch raw := a.raw(0); {
 	case length < 0:
-		return raw
+		return value.Text(raw)
 	case length < len(raw):
 		a.Env.warn(sqlerr.WrongValue.Number, "Truncated incorrect BINARY(%d) value: '%.128s'", length, raw)
-		return raw[:length]
+		return value.Text(raw[:length])
 	case a.reserve(int64(length)):
 		padded := make([]byte, length)
 		copy(padded, raw)
-		return padded
+		return value.Bytes(padded)
 	}
-	return nil
+	return value.Null
 }
 
-func castToText(a *Arguments, fromBytes bool, length int) any {
+func castToText(a *Arguments, fromBytes bool, length int) value.Value {
 	text, charset := a.Text(0), collationOf(a.call.t).CharacterSet()
 	if charset != sql.CharacterSet_utf8mb4 && !a.reserve(3*int64(len(text))) {
-		return nil
+		return value.Null
 	}
 	if fromBytes {
 		decoded, ok := decodeFrom(charset, text)
 		if !ok {
 			a.Env.warn(mysql.ERInvalidCharacterString, "Invalid %s character string: '%.32X'", charset.Name(), text)
-			return nil
+			return value.Null
 		}
 		text = decoded
 	} else {
@@ -246,9 +244,9 @@ func castToText(a *Arguments, fromBytes bool, length int) any {
 	}
 	if end := offsetOf(text, length, false); length >= 0 && end < len(text) {
 		a.Env.warn(sqlerr.WrongValue.Number, "Truncated incorrect CHAR(%d) value: '%.128s'", length, text)
-		return text[:end]
+		return value.Text(text[:end])
 	}
-	return text
+	return value.Text(text)
 }
 
 // narrow puts ? for the characters that a character set lacks, and returns the first of them, or 0.
@@ -278,7 +276,7 @@ func holdsCharacter(charset sql.CharacterSetID, c rune) bool {
 
 // Cast returns e converted to a column's type, as Store does. A misfit is an error in strict mode, and otherwise a warning.
 func (b *Builder) Cast(e Expr, to sql.Type, name string) Expr {
-	return apply(&Function{Name: "store " + to.String(), Traits: lazy, Eval: func(a *Arguments) any {
+	return apply(&Function{Name: "store " + to.String(), Traits: lazy, Eval: func(a *Arguments) value.Value {
 		v, err := Store(a.Env, a.values[0], a.at(0).t, to)
 		if misfit, ok := err.(*Misfit); ok && !sql.LoadSqlMode(a.Env.Ctx).Strict() {
 			misfit.Warn(a.Env, name, 1)

@@ -1,18 +1,17 @@
 package expr
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // choice is CASE, IF, COALESCE or IFNULL. It evaluates only the result that it chooses.
@@ -117,15 +116,15 @@ func (b *Builder) choose(results []Expr) *choice {
 	return &choice{operands: convertAll(results, t), t: t, level: b.derive(results...).level}
 }
 
-func (c *choice) Eval(env *Env) (any, error) {
+func (c *choice) Eval(env *Env) (value.Value, error) {
 	last := len(c.operands) - 1
 	for i := 0; i < last; i++ {
 		v, err := c.operands[i].Eval(env)
 		switch {
-		case err != nil, c.coalesces && v != nil:
+		case err != nil, c.coalesces && !v.IsNull():
 			return v, err
 		case c.coalesces:
-		case isTrue(v):
+		case IsTrue(v):
 			return c.operands[i+1].Eval(env)
 		default:
 			i++
@@ -342,7 +341,7 @@ func Stored(e Expr) Expr {
 
 // backToMembers takes text that was made of an ENUM or a SET.
 func backToMembers(e Expr, members sql.Type) Expr {
-	return apply(&Function{Name: "as_members", Eval: func(a *Arguments) any {
+	return apply(&Function{Name: "as_members", Eval: func(a *Arguments) value.Value {
 		v, _ := a.at(0).storeMember(a.call.t) // the value that stands for an error stays that
 		return v
 	}}, members, e).printedAs("%s")
@@ -383,13 +382,15 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 			args[i] = decodedFor(collationOf(t), e)
 		}
 		order := OrderOf(compared)
-		c := apply(&Function{Name: name, Eval: func(a *Arguments) any {
-			var best, bestKey any
+		c := apply(&Function{Name: name, Eval: func(a *Arguments) value.Value {
+			var best, bestKey value.Value
 			for i := range a.values {
 				v := a.at(i).convert(a.Env, t)
 				key := v
 				if compared != t {
-					key = cmp.Or(a.at(i).convert(a.Env, compared), any(types.ZeroTime))
+					if key = a.at(i).convert(a.Env, compared); key.IsNull() {
+						key = value.ZeroDate
+					}
 				}
 				if i > 0 {
 					sign, err := order.Compare(a.Env, key, bestKey)
@@ -400,8 +401,8 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 				}
 				best, bestKey = v, key
 			}
-			if date, ok := bestKey.(time.Time); ok && compared != t && !isZeroDate(date) {
-				return value{roundMoment(date, shown), shown}.text()
+			if date, ok := asTime(bestKey); ok && compared != t && !isZeroDate(date) {
+				return value.Text(datum{value.Time(roundMoment(date, shown)), shown}.text())
 			}
 			return best
 		}}, t, args...)

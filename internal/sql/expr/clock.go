@@ -4,12 +4,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -58,10 +58,10 @@ func withDigits(description string, typeWith func(digits int) sql.Type) Result {
 	}}
 }
 
-func tell(clock func(*Env) time.Time) func(*Arguments) any {
-	return func(a *Arguments) any {
+func tell(clock func(*Env) time.Time) func(*Arguments) value.Value {
+	return func(a *Arguments) value.Value {
 		t := clock(a.Env).Truncate(timespan.Of(scaleOf(a.call.t)).Unit())
-		return value{t, types.DatetimeMaxPrecision}.convert(a.Env, a.call.t)
+		return datum{value.Time(t), types.DatetimeMaxPrecision}.convert(a.Env, a.call.t)
 	}
 }
 
@@ -72,9 +72,9 @@ func settleUnixTime(d *draft) sql.Type {
 	return types.Int64
 }
 
-func unixTimestamp(a *Arguments) any {
+func unixTimestamp(a *Arguments) value.Value {
 	if len(a.values) == 0 {
-		return a.Env.Ctx.QueryTime().Unix()
+		return value.Int(a.Env.Ctx.QueryTime().Unix())
 	}
 	var microseconds int64
 	if clock, ok := a.anyDate(0); ok { // as it is, for it may tell which of two instants it stands for
@@ -83,9 +83,9 @@ func unixTimestamp(a *Arguments) any {
 		}
 	}
 	if kindOf(a.call.t) != kindDecimal {
-		return microseconds / 1e6
+		return value.Int(microseconds / 1e6)
 	}
-	return rescale(apd.New(microseconds, -timespan.MaxDigits), scaleOf(a.call.t), towardZero)
+	return value.Rescale(value.Decimal(microseconds, timespan.MaxDigits), scaleOf(a.call.t), towardZero)
 }
 
 func settleFromUnixTime(d *draft) sql.Type {
@@ -97,36 +97,40 @@ func settleFromUnixTime(d *draft) sql.Type {
 	return momentOf(1).settle(d)
 }
 
-func fromUnixTime(a *Arguments) any {
-	seconds := new(apd.Decimal).Set(a.decimal(0))
-	seconds.Exponent += timespan.MaxDigits
-	microseconds, _ := wholeOf(seconds)
-	if seconds.Sign() < 0 || microseconds.abs/1e6 > maxUnixTime {
-		return nil
+// microsecondsIn rounds an exact number of seconds.
+func microsecondsIn(seconds value.Value) (_ integer, fits bool) {
+	return wholeOf(value.MultiplyDecimal(seconds, value.Int(1e6)))
+}
+
+func fromUnixTime(a *Arguments) value.Value {
+	seconds := a.exact(0)
+	microseconds, _ := microsecondsIn(seconds)
+	if signOf(seconds) < 0 || microseconds.abs/1e6 > maxUnixTime {
+		return value.Null
 	}
 	clock := zone.Of(a.Env.Ctx).Clock(time.UnixMicro(int64(microseconds.abs)))
 	if len(a.values) == 1 {
-		return clock
+		return value.Time(clock)
 	}
 	return formatMoment(a.Text(1), fieldsOf(clock), clockOf(clock))
 }
 
-func convertZone(a *Arguments) any {
+func convertZone(a *Arguments) value.Value {
 	const longestName = 64
 	clock, ok := a.date(0)
 	from, fromErr := zone.Parse(wholeCharacters(a.Text(1), longestName))
 	to, toErr := zone.Parse(wholeCharacters(a.Text(2), longestName))
 	if !ok || fromErr != nil || toErr != nil {
-		return nil
+		return value.Null
 	}
 	instant, _, _ := zone.New(from, time.Time{}).Instants(clock)
 	if instant.Unix() < 1 || instant.Unix() > maxUnixTime {
-		return clock
+		return value.Time(clock)
 	}
-	return zone.New(to, time.Time{}).Clock(instant)
+	return value.Time(zone.New(to, time.Time{}).Clock(instant))
 }
 
-func sleep(a *Arguments) any {
+func sleep(a *Arguments) value.Value {
 	seconds := a.Float(0)
 	if seconds < 0 {
 		return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to sleep"))
@@ -136,7 +140,7 @@ func sleep(a *Arguments) any {
 	}
 	select {
 	case <-time.After(time.Duration(min(seconds, math.MaxInt32) * float64(time.Second))):
-		return int64(0)
+		return value.Int(0)
 	case <-a.Env.Ctx.Done():
 		return a.Fail(a.Env.Ctx.Err())
 	}

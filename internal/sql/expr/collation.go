@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // coercibility says how readily a string takes on another's collation. The least wins.
@@ -238,7 +239,7 @@ func ComparesLiterals(e Expr) bool {
 }
 
 // RequireFit refuses e if it makes text of a column's character set from a literal or a placeholder that does not fit that set.
-// Whatever else exceeds its set stays whole, and is refused only where it would lose a character: see value.raw.
+// Whatever else exceeds its set stays whole, and is refused only where it would lose a character: see datum.raw.
 func RequireFit(e Expr) error {
 	if s, ok := e.(*shared); ok {
 		return RequireFit(s.body)
@@ -258,7 +259,7 @@ func RequireFit(e Expr) error {
 		if !kindOf(part.Type()).isString() || own.CharacterSet() == charset || own == sql.Collation_binary && passesOn {
 			continue
 		}
-		var v any
+		var v value.Value
 		switch part := part.(type) {
 		case *Literal:
 			v = part.Value
@@ -312,7 +313,7 @@ func takesFromColumn(charset sql.CharacterSetID, e Expr) bool {
 }
 
 // fitsIn reports whether a character set has every character of a value. It has those of what is not a string.
-func fitsIn(charset sql.CharacterSetID, v any) bool {
+func fitsIn(charset sql.CharacterSetID, v value.Value) bool {
 	text, _ := asString(v)
 	return !strings.ContainsFunc(text, func(c rune) bool { return c >= utf8.RuneSelf && !holdsCharacter(charset, c) })
 }

@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 func settleConcat(b *Builder, a *Aggregate) {
@@ -50,8 +52,8 @@ type concatenation struct {
 	cut   bool
 }
 
-func (c *concatenation) Add(env *Env, args []any) error {
-	if c.cut || slices.ContainsFunc(args, isNil) {
+func (c *concatenation) Add(env *Env, args []value.Value) error {
+	if c.cut || slices.ContainsFunc(args, value.Value.IsNull) {
 		return nil
 	}
 	c.rows++
@@ -60,13 +62,13 @@ func (c *concatenation) Add(env *Env, args []any) error {
 	} else if setting, err := env.Ctx.GetSessionVariable(env.Ctx, "group_concat_max_len"); err != nil {
 		return err
 	} else {
-		c.limit = min(value{setting, types.Uint64}.count(nil), MaxValueBytes)
+		c.limit = min(scalarOf(setting).count(nil), MaxValueBytes)
 	}
 	for i, v := range args {
 		t := c.of.Args[i].Type()
 		text, err := Text(env, v, t)
 		if kindOf(c.of.T) == kindBytes {
-			text = value{text, t}.raw(env)
+			text = datum{value.Text(text), t}.raw(env)
 			err = cmp.Or(err, env.takeRefusal())
 		}
 		if err == nil && len(c.text)+len(text) > cap(c.text) {
@@ -96,15 +98,11 @@ func (c *concatenation) append(text string) {
 }
 
 // Result shares the bytes so far, which a later Add only appends to.
-func (c *concatenation) Result(*Env) (any, error) {
-	text := encodings.BytesToString(c.text)
+func (c *concatenation) Result(*Env) (value.Value, error) {
 	if c.rows == 0 {
-		return nil, nil
-	} else if kindOf(c.of.T) == kindBytes {
-		return asBytes(text), nil
-	} else {
-		return text, nil
+		return value.Null, nil
 	}
+	return value.Bytes(c.text), nil
 }
 
 func (c *concatenation) Bytes() int64 { return 2*cellBytes + int64(cap(c.text)) }
@@ -123,19 +121,19 @@ type collection struct {
 	bytes  int64
 }
 
-func (c *collection) Add(env *Env, args []any) error {
-	v, err := fetch(env, args[len(args)-1])
-	member, _ := v.(types.JSONDocument)
+func (c *collection) Add(env *Env, args []value.Value) error {
+	v, err := fetchDocument(env, args[len(args)-1])
+	member, _ := row.DocumentOf(v)
 	if err != nil {
 		return err
-	} else if depthOf(member.Val) >= maxDepth {
+	} else if depthOf(member) >= maxDepth {
 		return errTooDeep
 	}
-	c.bytes += ValueBytes(member)
+	c.bytes += cellBytes + memberBytes(member)
 	if len(args) == 1 {
-		c.array = append(c.array, member.Val)
+		c.array = append(c.array, member)
 		return nil
-	} else if args[0] == nil {
+	} else if args[0].IsNull() {
 		return errNullKey
 	}
 	key, err := Text(env, args[0], c.of.Args[0].Type())
@@ -147,18 +145,18 @@ func (c *collection) Add(env *Env, args []any) error {
 		c.object, c.shared = make(map[string]any, len(previous)), false
 		maps.Copy(c.object, previous)
 	}
-	c.object[key], c.bytes = member.Val, c.bytes+ValueBytes(key)
+	c.object[key], c.bytes = member, c.bytes+memberBytes(key)
 	return err
 }
 
-func (c *collection) Result(*Env) (any, error) {
+func (c *collection) Result(*Env) (value.Value, error) {
 	c.shared = true
 	if c.object != nil {
-		return types.JSONDocument{Val: c.object}, nil
+		return row.Document(c.object), nil
 	} else if c.array != nil {
-		return types.JSONDocument{Val: slices.Clip(c.array)}, nil
+		return row.Document(slices.Clip(c.array)), nil
 	}
-	return nil, nil
+	return value.Null, nil
 }
 
 func (c *collection) Bytes() int64 { return 2*cellBytes + c.bytes }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Op is a comparison operator.
@@ -78,27 +80,30 @@ func (b *Builder) CompareExactly(op Op, left, right Expr) (*Comparison, error) {
 	return &Comparison{op, steady(operands[0]), steady(operands[1]), order}, nil
 }
 
-func (c *Comparison) Eval(env *Env) (any, error) {
+func (c *Comparison) Eval(env *Env) (value.Value, error) {
 	left, err := c.Left.Eval(env)
-	if err != nil || left == nil && c.Op != NullSafeEqual {
-		return nil, err
+	if err != nil || left.IsNull() && c.Op != NullSafeEqual {
+		return value.Null, err
 	}
 	right, err := evalBeside(env, c.Right, left)
 	switch {
-	case err != nil, right == nil && c.Op != NullSafeEqual:
-		return nil, err
-	case left == nil || right == nil:
-		return truthOf(left == nil && right == nil), nil
+	case err != nil, right.IsNull() && c.Op != NullSafeEqual:
+		return value.Null, err
+	case left.IsNull() || right.IsNull():
+		return value.Bool(left.IsNull() && right.IsNull()), nil
 	}
 	order, err := c.Order.Compare(env, left, right)
-	return truthOf(c.Op.Holds(order)), err
+	return value.Bool(c.Op.Holds(order)), err
 }
 
 // evalBeside evaluates e while another value waits for it.
-func evalBeside(env *Env, e Expr, waiting any) (any, error) {
+func evalBeside(env *Env, e Expr, waiting value.Value) (value.Value, error) {
+	if waiting.Form() < value.FormBytes {
+		return e.Eval(env)
+	}
 	bytes, err := env.keep(waiting)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	v, err := e.Eval(env)
 	env.waitingBytes -= bytes

@@ -7,8 +7,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 func TestKeysSortAsValuesCompare(t *testing.T) {
@@ -35,19 +37,19 @@ func TestBareColumnsCanBeSearched(t *testing.T) {
 		values := valuesOf(&Env{Ctx: ctx}, column)
 		for _, constant := range someConstants() {
 			for _, op := range []Op{Equal, NotEqual, Less, GreaterOrEqual, Greater} {
-				env := &Env{Ctx: ctx, Columns: make([]any, 2)}
+				env := &Env{Ctx: ctx, Columns: make([]value.Value, 2)}
 				p := param(env, constant)
 				c := must((&Builder{Ctx: ctx}).Compare(op, &Column{ID: 1, T: column}, p)).(*Comparison)
 				if p.Pinned {
 					t.Errorf("%s: %s pins its parameter", column, c)
 				}
-				bound, err := c.Right.Eval(env)
+				bound, err := EvalBoxed(env, c.Right)
 				if _, bare := c.Left.(*Column); !bare || err != nil {
 					continue
 				}
 				below, above, _ := codec.Locate(ctx, bound, 0)
 				for _, env.Columns[1] = range values {
-					key, place := must(codec.Append(ctx, nil, env.Columns[1], 0)), 0
+					key, place := must(codec.Append(ctx, nil, must(row.Box(ctx, column, env.Columns[1])), 0)), 0
 					if bytes.Compare(key, below) < 0 {
 						place = -1
 					} else if bytes.Compare(key, above) >= 0 {
@@ -89,7 +91,7 @@ func TestLikeBoundsHoldEveryMatch(t *testing.T) {
 		order, values := OrderOf(column), valuesOf(&Env{Ctx: ctx}, column)
 		for _, stem := range someStrings {
 			for _, end := range []string{"", "%", "_", `\%%`} {
-				env := &Env{Ctx: ctx, Columns: make([]any, 2)}
+				env := &Env{Ctx: ctx, Columns: make([]value.Value, 2)}
 				like := must((&Builder{Ctx: ctx}).Like(&Column{ID: 1, T: column}, param(env, text(stem+end)), nil)).(*Like)
 				low, high, _ := like.Bounds()
 				for _, v := range values {
@@ -105,7 +107,7 @@ func TestLikeBoundsHoldEveryMatch(t *testing.T) {
 
 func TestSamePinsOnlyWhatMatches(t *testing.T) {
 	b, column := &Builder{}, &Column{ID: 1, T: types.Int64}
-	params := []*Param{{Index: 0, Sample: int64(1)}, {Index: 1, Sample: int64(1)}, {Index: 2, Sample: int64(2)}}
+	params := []*Param{{Index: 0, Sample: value.Int(1)}, {Index: 1, Sample: value.Int(1)}, {Index: 2, Sample: value.Int(2)}}
 	var sums []Expr
 	for _, p := range params {
 		p.T = types.Int64

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // These are the specifiers of DATE_FORMAT that Go has a layout for, and those that stand for several.
@@ -23,13 +24,13 @@ var (
 
 const dateSpecifiers, clockSpecifiers = "abcDdejMmUuVvWwXxYy", "fHhIiklprSsT"
 
-func formatDate(a *Arguments) any {
+func formatDate(a *Arguments) value.Value {
 	if d, ok := a.incompleteDate(0); ok {
 		return formatMoment(a.Text(1), func(specifier byte) string { return d.field(a, specifier) }, d.clock)
 	} else if t, ok := a.anyDate(0); ok {
 		return formatMoment(a.Text(1), fieldsOf(t), clockOf(t))
 	}
-	return nil
+	return value.Null
 }
 
 func fieldsOf(t time.Time) func(specifier byte) string {
@@ -49,21 +50,21 @@ func (d incompleteDate) field(a *Arguments, specifier byte) string {
 }
 
 // formatSpan is TIME_FORMAT, whose hours may be more than a day's.
-func formatSpan(a *Arguments) any {
+func formatSpan(a *Arguments) value.Value {
 	span, ok := a.span(0)
-	text, printable := formatMoment(a.Text(1), fieldsOf(types.ZeroTime), span.Abs()).(string)
+	text, printable := asString(formatMoment(a.Text(1), fieldsOf(types.ZeroTime), span.Abs()))
 	if !ok || !printable {
-		return nil
+		return value.Null
 	} else if span < 0 {
-		return "-" + text
+		return value.Text("-" + text)
 	}
-	return text
+	return value.Text(text)
 }
 
-// formatMoment returns nil if the layout is empty, or asks the zero date what it cannot tell.
-func formatMoment(layout string, dateField func(specifier byte) string, clock time.Duration) any {
+// formatMoment returns NULL if the layout is empty, or asks the zero date what it cannot tell.
+func formatMoment(layout string, dateField func(specifier byte) string, clock time.Duration) value.Value {
 	if layout == "" {
-		return nil
+		return value.Null
 	} else if strings.Contains(layout, "T") || strings.Contains(layout, "r") {
 		layout = shorthand.Replace(layout)
 	}
@@ -78,11 +79,11 @@ func formatMoment(layout string, dateField func(specifier byte) string, clock ti
 			} else if field := dateField(layout[i]); field != "" {
 				text.WriteString(field)
 			} else {
-				return nil
+				return value.Null
 			}
 		}
 	}
-	return text.String()
+	return value.Text(text.String())
 }
 
 func dateField(specifier byte, t time.Time) string {
@@ -151,7 +152,7 @@ func parsedType(d *draft) sql.Type {
 }
 
 // parseDate is STR_TO_DATE. A date that lacks a part is NULL, as in MySQL's default mode.
-func parseDate(a *Arguments) any {
+func parseDate(a *Arguments) value.Value {
 	s := dateScanner{rest: a.Text(0), fields: map[byte]int{}}
 	layout := shorthand.Replace(a.Text(1))
 	for i := 0; i < len(layout) && !s.failed; i++ {
@@ -170,17 +171,17 @@ func parseDate(a *Arguments) any {
 		f := s.fields
 		text := fmt.Sprintf("%04d-%02d-%02d %02d:%02d:%02d", f['Y'], f['m'], f['d'], f['H']+f['h'], f['i'], f['s'])
 		if !s.failed && f['f']+f['j']+f['U'] == 0 && !timespan.Is(a.call.t) {
-			if t, ok := (value{text, types.LongText}).asPartialDate(a.Env); ok {
-				return t
+			if t, ok := (datum{value.Text(text), types.LongText}).asPartialDate(a.Env); ok {
+				return value.Time(t)
 			}
 		}
 		a.Env.refuseIfKept(reading{zeroPart: !s.failed && f['Y']*f['m']*f['d'] == 0, badDay: !s.failed && f['d'] > 28}, a.Text(0))
 		a.Env.warn(errWrongForFunction.Number, "Incorrect datetime value: '%.100s' for function str_to_date", a.Text(0))
-		return nil
+		return value.Null
 	case timespan.Is(a.call.t):
 		return spanValue(clockOf(t))
 	}
-	return t
+	return value.Time(t)
 }
 
 type dateScanner struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // digitsOf returns how many fractional digits of a second the expressions have at most. Those
@@ -70,33 +71,33 @@ var dateFunctions = []*Function{
 	datePart("dayofyear", false), datePart("dayofweek", false), datePart("weekday", false), datePart("weekofyear", false),
 	datePart("to_days", false), datePart("to_seconds", false),
 	spanPart("hour"), spanPart("minute"), spanPart("second"), spanPart("microsecond"), spanPart("time_to_sec"),
-	{"monthname", "d", ReturnsText(9), MayBeNull, nil, ofMonth(func(t time.Time) any { return t.Month().String() })},
-	{"dayname", "d", ReturnsText(9), MayBeNull, nil, ofDate(func(t time.Time) any { return t.Weekday().String() })},
-	{"last_day", "d", toDate, MayBeNull, nil, ofMonth(func(t time.Time) any { return lastDay(t) })},
-	{"week", "d[i", toInt64, MayBeNull | TakesNull, nil, func(a *Arguments) any { return week(a, false) }},
-	{"yearweek", "d[i", toInt64, MayBeNull | TakesNull, nil, func(a *Arguments) any { return week(a, true) }},
+	{"monthname", "d", ReturnsText(9), MayBeNull, nil, ofMonth(func(t time.Time) value.Value { return value.Text(t.Month().String()) })},
+	{"dayname", "d", ReturnsText(9), MayBeNull, nil, ofDate(func(t time.Time) value.Value { return value.Text(t.Weekday().String()) })},
+	{"last_day", "d", toDate, MayBeNull, nil, ofMonth(func(t time.Time) value.Value { return value.Time(lastDay(t)) })},
+	{"week", "d[i", toInt64, MayBeNull | TakesNull, nil, func(a *Arguments) value.Value { return week(a, false) }},
+	{"yearweek", "d[i", toInt64, MayBeNull | TakesNull, nil, func(a *Arguments) value.Value { return week(a, true) }},
 	{"date", "d", toDate, MayBeNull, nil, toResultType},
 	{"time", "t", spanOf(0), MayBeNull, nil, toResultType},
 	{"timestamp datetime", "d[t", momentOf(2), MayBeNull, nil, timestamp},
 	{"from_days", "i", toDate, 0, nil, fromDays},
 	{"makedate", "ii", toDate, MayBeNull, nil, makeDate},
 	{"maketime", "iin", spanOf(2), MayBeNull, nil, makeTime},
-	{"sec_to_time", "n", spanOf(0), 0, nil, func(a *Arguments) any { return a.clamp(a.seconds(0)) }},
+	{"sec_to_time", "n", spanOf(0), 0, nil, func(a *Arguments) value.Value { return a.clamp(a.seconds(0)) }},
 	{"datediff", "dd", toInt64, MayBeNull, nil, dateDiff},
 	{"timediff", "tt", spanOf(0), MayBeNull, nil, timeDiff},
-	{"addtime", "tt", spanSum, MayBeNull, nil, func(a *Arguments) any { return addSpan(a, 1) }},
-	{"subtime", "tt", spanSum, MayBeNull, nil, func(a *Arguments) any { return addSpan(a, -1) }},
+	{"addtime", "tt", spanSum, MayBeNull, nil, func(a *Arguments) value.Value { return addSpan(a, 1) }},
+	{"subtime", "tt", spanSum, MayBeNull, nil, func(a *Arguments) value.Value { return addSpan(a, -1) }},
 	{Name: "adddate", Operands: "di", Traits: MayBeNull, Result: builtBy("that of the first, or text", func(b *Builder, args []Expr) (Expr, error) {
 		return b.AddInterval(args[0], args[1], "day", false)
 	})},
 	{Name: "subdate", Operands: "di", Traits: MayBeNull, Result: builtBy("that of the first, or text", func(b *Builder, args []Expr) (Expr, error) {
 		return b.AddInterval(args[0], args[1], "day", true)
 	})},
-	{"period_add", "ii", toInt64, 0, nil, func(a *Arguments) any {
+	{"period_add", "ii", toInt64, 0, nil, func(a *Arguments) value.Value {
 		months := a.period(0) + int64(a.count(1, 0))
-		return months/12*100 + months%12 + 1
+		return value.Int(months/12*100 + months%12 + 1)
 	}},
-	{"period_diff", "ii", toInt64, 0, nil, func(a *Arguments) any { return a.period(0) - a.period(1) }},
+	{"period_diff", "ii", toInt64, 0, nil, func(a *Arguments) value.Value { return value.Int(a.period(0) - a.period(1)) }},
 	{"date_format", "ds", formatted, MayBeNull, times(2 * maxFieldBytes), formatDate},
 	{"time_format", "ts", formatted, MayBeNull, times(2 * maxFieldBytes), formatSpan},
 	{"str_to_date", "ss", Result{"DATE, TIME or DATETIME", parsedType}, MayBeNull, times(maxFieldBytes), parseDate},
@@ -125,19 +126,19 @@ var dateParts = map[string]func(time.Time) int{
 	"to_seconds": func(t time.Time) int { return int(t.Unix()) + daysBefore1970*86400 },
 }
 
-func ofDate(part func(time.Time) any) func(*Arguments) any {
-	return func(a *Arguments) any {
+func ofDate(part func(time.Time) value.Value) func(*Arguments) value.Value {
+	return func(a *Arguments) value.Value {
 		if t, ok := a.date(0); ok {
 			return part(t)
 		}
-		return nil
+		return value.Null
 	}
 }
 
 // ofMonth is ofDate for a function that does not need the day, which may therefore be 0.
-func ofMonth(part func(time.Time) any) func(*Arguments) any {
+func ofMonth(part func(time.Time) value.Value) func(*Arguments) value.Value {
 	ofOthers := ofDate(part)
-	return func(a *Arguments) any {
+	return func(a *Arguments) value.Value {
 		if d, ok := a.incompleteDate(0); ok && d.month > 0 {
 			return part(time.Date(d.year, time.Month(d.month), 1, 0, 0, 0, 0, time.UTC))
 		}
@@ -148,16 +149,16 @@ func ofMonth(part func(time.Time) any) func(*Arguments) any {
 // datePart is NULL for the zero date and for an incomplete one, unless those have the part.
 func datePart(names string, inZeroDate bool) *Function {
 	part := dateParts[strings.Fields(names)[0]]
-	ofOthers := ofDate(func(t time.Time) any { return int64(part(t)) })
-	return &Function{names, "d", toInt64, MayBeNull, nil, func(a *Arguments) any {
+	ofOthers := ofDate(func(t time.Time) value.Value { return value.Int(int64(part(t))) })
+	return &Function{names, "d", toInt64, MayBeNull, nil, func(a *Arguments) value.Value {
 		if r := a.at(0).moment(a.Env); inZeroDate && r.ok && isZeroDate(r.Time) {
 			if _, permitted := a.anyDate(0); permitted {
-				return int64(0)
+				return value.Int(0)
 			}
-			return nil
+			return value.Null
 		} else if inZeroDate && r.zeroPart {
 			if d, ok := a.incompleteDate(0); ok {
-				return int64(d.part(a.call.name()))
+				return value.Int(int64(d.part(a.call.name())))
 			}
 		}
 		return ofOthers(a)
@@ -166,11 +167,11 @@ func datePart(names string, inZeroDate bool) *Function {
 
 func spanPart(name string) *Function {
 	part := spanParts[name]
-	return &Function{name, "t", toInt64, MayBeNull, nil, func(a *Arguments) any {
+	return &Function{name, "t", toInt64, MayBeNull, nil, func(a *Arguments) value.Value {
 		if span, ok := a.span(0); ok {
-			return part(span)
+			return value.Int(part(span))
 		}
-		return nil
+		return value.Null
 	}}
 }
 
@@ -180,22 +181,22 @@ func (a *Arguments) span(i int) (time.Duration, bool) { return a.at(i).span(a.En
 func (a *Arguments) hasDate(i int) bool               { return a.at(i).hasDate(a.Env) }
 
 // clamp returns the nearest TIME of the result's type.
-func (a *Arguments) clamp(span time.Duration) any {
+func (a *Arguments) clamp(span time.Duration) value.Value {
 	if span.Abs() > timespan.Max {
-		a.Env.warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%s'", spanText(span, 0))
+		a.Env.warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%s'", appendSpan(nil, span, 0))
 	}
 	if kindOf(a.call.t) != kindSpan {
-		return value{spanValue(clampSpan(span)), types.Time}.text()
+		return value.Text(datum{spanValue(clampSpan(span)), types.Time}.text())
 	}
 	return spanValue(clampSpan(span.Round(timespan.Of(scaleOf(a.call.t)).Unit())))
 }
 
 // moment returns a date and a time in the result's type. As text, it has a fraction only if that is not 0.
-func (a *Arguments) moment(t time.Time) any {
+func (a *Arguments) moment(t time.Time) value.Value {
 	if kindOf(a.call.t).hasDate() {
-		return roundMoment(t, a.call.t)
+		return value.Time(roundMoment(t, a.call.t))
 	}
-	return strings.TrimSuffix(momentText(t, true, timespan.MaxDigits), ".000000")
+	return value.Text(strings.TrimSuffix(momentText(t, true, timespan.MaxDigits), ".000000"))
 }
 
 func (a *Arguments) seconds(i int) time.Duration {
@@ -215,7 +216,7 @@ func (a *Arguments) period(i int) int64 {
 	return int64(12*year + month - 1)
 }
 
-func timestamp(a *Arguments) any {
+func timestamp(a *Arguments) value.Value {
 	if len(a.values) == 1 {
 		return toResultType(a)
 	}
@@ -223,31 +224,31 @@ func timestamp(a *Arguments) any {
 	if span, ok := a.span(1); isDate && ok && !a.hasDate(1) && inRange(t.Add(span)) {
 		return a.moment(t.Add(span))
 	}
-	return nil
+	return value.Null
 }
 
 // timeDiff is NULL unless both are dates with times, both dates alone, or both TIMEs.
-func timeDiff(a *Arguments) any {
+func timeDiff(a *Arguments) value.Value {
 	if some(a.call.args, kind.hasDate) && !some(a.call.args, kindSpan.is) || a.hasDate(0) && a.hasDate(1) { // beside a date, text is one too
 		to, from := a.at(0).endOfDifference(a.Env), a.at(1).endOfDifference(a.Env)
 		if !to.ok || !from.ok || to.timed != from.timed {
-			return nil
+			return value.Null
 		}
 		const ample = 10_000 * time.Hour
 		return a.clamp(max(min(to.Sub(from.Time), ample), -ample))
 	} else if a.hasDate(0) || a.hasDate(1) {
-		return nil
+		return value.Null
 	}
 	to, toKnown := a.span(0)
 	from, fromKnown := a.span(1)
 	if !toKnown || !fromKnown || a.at(0).isNumberBeyondSpan(a.Env) || a.at(1).isNumberBeyondSpan(a.Env) {
-		return nil
+		return value.Null
 	}
 	return a.clamp(to - from)
 }
 
 // endOfDifference reads a date for TIMEDIFF, to which the number 0 has a time of day, in any sql_mode.
-func (x value) endOfDifference(env *Env) reading {
+func (x datum) endOfDifference(env *Env) reading {
 	r := x.moment(env)
 	if r.ok && isZeroDate(r.Time) && kindOf(x.t).isNumber() {
 		r.timed = true
@@ -257,12 +258,12 @@ func (x value) endOfDifference(env *Env) reading {
 	return r
 }
 
-func (x value) isNumberBeyondSpan(env *Env) bool {
+func (x datum) isNumberBeyondSpan(env *Env) bool {
 	span, _, _ := x.anySpan(env)
 	return kindOf(x.t).isNumber() && span.Abs() > timespan.Max
 }
 
-func addSpan(a *Arguments, sign time.Duration) any {
+func addSpan(a *Arguments, sign time.Duration) value.Value {
 	span, ok := a.span(1)
 	switch {
 	case !ok || a.hasDate(1):
@@ -275,16 +276,16 @@ func addSpan(a *Arguments, sign time.Duration) any {
 			return a.clamp(start + sign*span)
 		}
 	}
-	return nil
+	return value.Null
 }
 
-func week(a *Arguments, withYear bool) any {
-	if a.values[0] == nil {
-		return nil
+func week(a *Arguments, withYear bool) value.Value {
+	if a.values[0].IsNull() {
+		return value.Null
 	}
 	t, ok := a.date(0)
 	mode := 0
-	if len(a.values) > 1 && a.values[1] != nil {
+	if len(a.values) > 1 && !a.values[1].IsNull() {
 		mode = int(a.bits(1) % 8)
 	}
 	shift := 0
@@ -292,13 +293,13 @@ func week(a *Arguments, withYear bool) any {
 		t, shift = t.AddDate(2006, 0, 0), 2006
 	}
 	if !ok {
-		return nil
+		return value.Null
 	} else if withYear {
 		year, n := weekOf(t, mode|2)
-		return int64(100*(year-shift) + n)
+		return value.Int(int64(100*(year-shift) + n))
 	}
 	_, n := weekOf(t, mode)
-	return int64(n)
+	return value.Int(int64(n))
 }
 
 var spanParts = map[string]func(time.Duration) int64{
@@ -315,20 +316,20 @@ func dayNumber(t time.Time) int64 {
 
 func lastDay(t time.Time) time.Time { return time.Date(t.Year(), t.Month()+1, 0, 0, 0, 0, 0, time.UTC) }
 
-func fromDays(a *Arguments) any {
+func fromDays(a *Arguments) value.Value {
 	if t := time.Date(1970, 1, 1+a.count(0, 0)-daysBefore1970, 0, 0, 0, 0, time.UTC); t.Year() > 0 && inRange(t) {
-		return t
+		return value.Time(t)
 	}
-	return types.ZeroTime
+	return value.Time(types.ZeroTime)
 }
 
-func dateDiff(a *Arguments) any {
+func dateDiff(a *Arguments) value.Value {
 	to, toKnown := a.date(0)
 	from, fromKnown := a.date(1)
 	if !toKnown || !fromKnown {
-		return nil
+		return value.Null
 	}
-	return dayNumber(to) - dayNumber(from)
+	return value.Int(dayNumber(to) - dayNumber(from))
 }
 
 // firstWeek returns the day on which week 1 begins, by the three bits of WEEK's mode.
@@ -352,10 +353,10 @@ func weekOf(t time.Time, mode int) (year, week int) {
 	return year, (daysSinceFirstWeek(year) + 7) / 7
 }
 
-func makeTime(a *Arguments) any {
+func makeTime(a *Arguments) value.Value {
 	hours, minutes, seconds := a.count(0, 0), a.count(1, 0), a.seconds(2)
 	if minutes < 0 || minutes > 59 || seconds < 0 || seconds >= time.Minute {
-		return nil
+		return value.Null
 	}
 	span := time.Duration(min(max(hours, -hours), math.MaxInt16))*time.Hour + time.Duration(minutes)*time.Minute + seconds
 	if hours < 0 {
@@ -364,15 +365,15 @@ func makeTime(a *Arguments) any {
 	return a.clamp(span)
 }
 
-func makeDate(a *Arguments) any {
+func makeDate(a *Arguments) value.Value {
 	year, day := a.count(0, 0), a.count(1, 0)
 	if year < 0 || day < 1 {
-		return nil
+		return value.Null
 	} else if year < 100 {
 		year = fullYear(year)
 	}
 	if date := time.Date(year, 1, day, 0, 0, 0, 0, time.UTC); date.Year() <= 9999 {
-		return date
+		return value.Time(date)
 	}
-	return nil
+	return value.Null
 }

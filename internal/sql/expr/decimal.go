@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/value/wide"
 )
 
@@ -29,8 +30,6 @@ const halfAway, towardZero, down, up = wide.HalfAway, wide.TowardZero, wide.Down
 func rescale(d *apd.Decimal, scale int, mode rounding) *apd.Decimal {
 	return wide.Rescale(d, scale, mode)
 }
-func add(sum, x, y *apd.Decimal, subtract bool) *apd.Decimal { return wide.Add(sum, x, y, subtract) }
-func multiply(x, y *apd.Decimal) *apd.Decimal                { return wide.Multiply(x, y) }
 
 // magnitude returns how many digits d has before its point.
 func magnitude(d *apd.Decimal) int {
@@ -41,26 +40,87 @@ func magnitude(d *apd.Decimal) int {
 }
 
 // fitDecimal rounds d for a type, and returns the nearest value of it if d is out of its range.
-func fitDecimal(d *apd.Decimal, t sql.DecimalType) (_ *apd.Decimal, fits bool) {
-	d = rescale(d, int(t.Scale()), halfAway)
-	if magnitude(d) <= int(t.Precision()-t.Scale()) {
-		return d, true
+func fitDecimal(v value.Value, t sql.DecimalType) (_ value.Value, fits bool) {
+	if v = value.Rescale(v, int(t.Scale()), halfAway); value.FitsPrecision(v, int(t.Precision())) {
+		return v, true
 	}
-	nines := &apd.Decimal{Negative: d.Negative, Exponent: d.Exponent}
+	nines := &apd.Decimal{Negative: signOf(v) < 0, Exponent: -int32(t.Scale())}
 	nines.Coeff.Sub(wide.PowerOfTen(int(t.Precision())), apd.NewBigInt(1))
-	return nines, false
+	return value.Wide(nines), false
 }
 
-// divide returns the quotient cut short after so many places. The divisor is not 0.
-func divide(dividend, divisor *apd.Decimal, scale int) *apd.Decimal {
-	quotient := &apd.Decimal{Exponent: int32(-scale)}
-	var above, below apd.BigInt
-	shift := int(dividend.Exponent-divisor.Exponent) + scale
-	above.Mul(&dividend.Coeff, wide.PowerOfTen(max(shift, 0)))
-	below.Mul(&divisor.Coeff, wide.PowerOfTen(max(-shift, 0)))
-	quotient.Coeff.Quo(&above, &below)
-	quotient.Negative = dividend.Negative != divisor.Negative && !quotient.IsZero()
-	return quotient
+// These take integers and decimals.
+
+func compareExact(a, b value.Value) int { return value.Compare(nil, a, b) }
+func signOf(v value.Value) int          { return compareExact(v, value.Int(0)) }
+func negated(v value.Value) value.Value { return value.SubtractDecimal(value.Int(0), v) }
+
+// placesIn returns the digits after the point that a value itself has.
+func placesIn(v value.Value) int {
+	if _, scale, ok := v.Scaled(); ok {
+		return scale
+	}
+	return max(int(-v.Wide().Exponent), 0)
+}
+
+// asDecimal returns a value that has the form of a decimal.
+func asDecimal(v value.Value) value.Value {
+	if v.Form() == value.FormDecimal {
+		return v
+	}
+	return value.Rescale(v, 0, halfAway)
+}
+
+func floatOfDecimal(v value.Value) float64 {
+	const exactInDouble, largestExactPower = 1 << 53, 22
+	if units, scale, ok := v.Scaled(); ok && max(units, -units) <= exactInDouble && scale <= largestExactPower {
+		return float64(units) / math.Pow10(scale) // both are exact, so the quotient is the nearest double
+	}
+	f, _ := v.Wide().Float64()
+	return max(min(f, math.MaxFloat64), -math.MaxFloat64)
+}
+
+// decimalOfText is parseDecimal, but allocates nothing for the usual number, which is short and has no exponent.
+func decimalOfText(text string) value.Value {
+	const digitsOfInt64 = 18
+	whole, fraction, _ := strings.Cut(text[countSign(text):], ".")
+	if digits := len(whole) + len(fraction); digits > digitsOfInt64 || countDigits(whole)+countDigits(fraction) < digits {
+		return value.Wide(parseDecimal(text))
+	}
+	var units int64
+	for _, part := range [...]string{whole, fraction} {
+		for i := range len(part) {
+			units = 10*units + int64(part[i]-'0')
+		}
+	}
+	if strings.HasPrefix(text, "-") {
+		units = -units
+	}
+	return value.Decimal(units, len(fraction))
+}
+
+// appendDecimal spells an integer or a decimal with the places that it has.
+func appendDecimal(dst []byte, v value.Value) []byte {
+	units, scale, ok := v.Scaled()
+	if !ok {
+		return v.Wide().Append(dst, 'f')
+	} else if units < 0 {
+		dst, units = append(dst, '-'), -units
+	}
+	var room [20]byte
+	digits := strconv.AppendInt(room[:0], units, 10)
+	if whole := len(digits) - scale; whole > 0 {
+		dst, digits = append(dst, digits[:whole]...), digits[whole:]
+	} else {
+		dst = append(dst, '0')
+	}
+	if scale > 0 {
+		dst = append(dst, '.')
+	}
+	for range scale - len(digits) {
+		dst = append(dst, '0')
+	}
+	return append(dst, digits...)
 }
 
 // quotientPlaces returns how many places MySQL computes, which it does nine at a time.
@@ -69,9 +129,13 @@ func quotientPlaces(dividendScale, divisorScale int) int {
 	return min(max(inNines(dividendScale)+inNines(divisorScale), inNines(dividendScale+divisorScale+quotientDigits)), workingDigits)
 }
 
-// wholeOf rounds d to an integer. If that has over 64 bits, it returns the nearest, and false.
-func wholeOf(d *apd.Decimal) (_ integer, fits bool) {
-	d = rescale(d, 0, halfAway)
+// wholeOf rounds an exact number to an integer. If that has over 64 bits, it returns the nearest, and false.
+func wholeOf(v value.Value) (_ integer, fits bool) {
+	v = value.Rescale(v, 0, halfAway)
+	if units, _, ok := v.Scaled(); ok {
+		return signed(units), true
+	}
+	d := v.Wide()
 	if !d.Coeff.IsUint64() {
 		return integer{d.Negative, math.MaxUint64}, false
 	}

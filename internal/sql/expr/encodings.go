@@ -26,6 +26,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // encoded is the Result of a function that spells bytes in text, or the reverse.
@@ -44,62 +45,62 @@ func returnsBytes(width int) Result {
 }
 
 var encodingFunctions = []*Function{
-	{"ascii", "s", toInt64, 0, nil, func(a *Arguments) any {
+	{"ascii", "s", toInt64, 0, nil, func(a *Arguments) value.Value {
 		raw := a.raw(0)
-		return int64(bigEndian(raw[:min(len(raw), 1)]))
+		return value.Int(int64(bigEndian(raw[:min(len(raw), 1)])))
 	}},
-	{"ord", "S", toInt64, 0, nil, func(a *Arguments) any {
+	{"ord", "S", toInt64, 0, nil, func(a *Arguments) value.Value {
 		charset, first := a.call.collation.CharacterSet(), a.slice(a.Text(0), 0, 1)
 		if charset == sql.CharacterSet_utf8mb3 && len(first) > 3 { // of what is no character, only the first byte counts
 			first = first[:1]
 		}
-		return int64(bigEndian(value{first, a.at(0).t}.raw(a.Env)))
+		return value.Int(int64(bigEndian(datum{value.Text(first), a.at(0).t}.raw(a.Env))))
 	}},
 	{"char", "i*", Result{"binary", func(d *draft) sql.Type { return stringType(sql.Collation_binary, 4*len(d.args)) }}, TakesNull, nil, characters},
-	{"bin", "s", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, 10, 2) }},
-	{"oct", "s", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, 10, 8) }},
-	{"conv", "sii", ReturnsText(65), MayBeNull, nil, func(a *Arguments) any { return rebase(a, a.count(1, 0), a.count(2, 0)) }},
+	{"bin", "s", ReturnsText(65), MayBeNull, nil, func(a *Arguments) value.Value { return rebase(a, 10, 2) }},
+	{"oct", "s", ReturnsText(65), MayBeNull, nil, func(a *Arguments) value.Value { return rebase(a, 10, 8) }},
+	{"conv", "sii", ReturnsText(65), MayBeNull, nil, func(a *Arguments) value.Value { return rebase(a, a.count(1, 0), a.count(2, 0)) }},
 	{"hex", "x", hexadecimalText, 0, times(2), toHex},
 	{"unhex", "s", encoded(true, 0.5), MayBeNull, times(1), fromHex},
 	{"to_base64", "s", encoded(false, 1.4), 0, times(1.4), toBase64},
 	{"from_base64", "s", encoded(true, 0.75), MayBeNull, times(2), fromBase64},
-	{"crc32", "s", Returns(types.Uint32), 0, nil, func(a *Arguments) any { return crc32.ChecksumIEEE(asBytes(a.raw(0))) }},
-	{"md5", "s", ReturnsText(32), 0, nil, func(a *Arguments) any { return fmt.Sprintf("%x", md5.Sum(asBytes(a.raw(0)))) }},
-	{"sha1 sha", "s", ReturnsText(40), 0, nil, func(a *Arguments) any { return fmt.Sprintf("%x", sha1.Sum(asBytes(a.raw(0)))) }},
+	{"crc32", "s", Returns(types.Uint32), 0, nil, func(a *Arguments) value.Value { return value.Uint(uint64(crc32.ChecksumIEEE(asBytes(a.raw(0))))) }},
+	{"md5", "s", ReturnsText(32), 0, nil, func(a *Arguments) value.Value { return value.Text(fmt.Sprintf("%x", md5.Sum(asBytes(a.raw(0))))) }},
+	{"sha1 sha", "s", ReturnsText(40), 0, nil, func(a *Arguments) value.Value { return value.Text(fmt.Sprintf("%x", sha1.Sum(asBytes(a.raw(0))))) }},
 	{"sha2", "si", ReturnsText(128), MayBeNull, nil, sha2},
 	{"compress", "s", encoded(true, 1.2), 0, times(2), compress},
 	{"uncompress", "s", returnsBytes(unbounded), MayBeNull, nil, uncompress},
-	{"uncompressed_length", "s", toInt64, 0, nil, func(a *Arguments) any { return uncompressedLength(a.raw(0)) }},
+	{"uncompressed_length", "s", toInt64, 0, nil, func(a *Arguments) value.Value { return value.Int(uncompressedLength(a.raw(0))) }},
 	{"random_bytes", "i", returnsBytes(1024), Varies, nil, randomBytes},
 	{"uuid", "", ReturnsText(36), Varies, nil, timedUUID},
 	{"uuid_short", "", Returns(types.Uint64), Varies, nil, shortUUID},
-	{"is_uuid", "s", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(uuidSpelling.MatchString(a.Text(0))) }},
+	{"is_uuid", "s", toInt64, truthValued, nil, func(a *Arguments) value.Value { return value.Bool(uuidSpelling.MatchString(a.Text(0))) }},
 	{"inet_aton", "s", Returns(types.Uint64), MayBeNull, nil, inetAton},
 	{"inet_ntoa", "i", ReturnsText(15), MayBeNull, nil, inetNtoa},
 	{"inet6_aton", "s", returnsBytes(16), MayBeNull, nil, inet6Aton},
 	{"inet6_ntoa", "s", ReturnsText(45), MayBeNull, nil, printAddress},
-	{"is_ipv4", "s", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(parseAddress(a.Text(0)).Is4()) }},
-	{"is_ipv6", "s", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(parseAddress(a.Text(0)).Is6()) }},
-	{"is_ipv4_compat", "s", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(isCompatible(a.Text(0))) }},
-	{"is_ipv4_mapped", "s", toInt64, truthValued, nil, func(a *Arguments) any {
+	{"is_ipv4", "s", toInt64, truthValued, nil, func(a *Arguments) value.Value { return value.Bool(parseAddress(a.Text(0)).Is4()) }},
+	{"is_ipv6", "s", toInt64, truthValued, nil, func(a *Arguments) value.Value { return value.Bool(parseAddress(a.Text(0)).Is6()) }},
+	{"is_ipv4_compat", "s", toInt64, truthValued, nil, func(a *Arguments) value.Value { return value.Bool(isCompatible(a.Text(0))) }},
+	{"is_ipv4_mapped", "s", toInt64, truthValued, nil, func(a *Arguments) value.Value {
 		address, _ := netip.AddrFromSlice(asBytes(a.Text(0)))
-		return truthOf(address.Is4In6())
+		return value.Bool(address.Is4In6())
 	}},
 }
 
-func characters(a *Arguments) any {
+func characters(a *Arguments) value.Value {
 	raw := []byte{}
 	for i, v := range a.values {
-		if v != nil {
+		if !v.IsNull() {
 			n := uint32(a.bits(i))
 			raw = append(raw, binary.BigEndian.AppendUint32(nil, n)[min(bits.LeadingZeros32(n)/8, 3):]...)
 		}
 	}
-	return raw
+	return value.Bytes(raw)
 }
 
 // toHex gives all ones for a number that is out of range.
-func toHex(a *Arguments) any {
+func toHex(a *Arguments) value.Value {
 	x := a.at(0)
 	if !kindOf(x.t).isNumber() {
 		const digits = "0123456789ABCDEF"
@@ -108,66 +109,66 @@ func toHex(a *Arguments) any {
 		for _, b := range asBytes(raw) {
 			spelled = append(spelled, digits[b>>4], digits[b&15])
 		}
-		return encodings.BytesToString(spelled)
+		return value.Text(encodings.BytesToString(spelled))
 	}
-	return fmt.Sprintf("%X", a.bits(0))
+	return value.Text(fmt.Sprintf("%X", a.bits(0)))
 }
 
-func fromHex(a *Arguments) any {
+func fromHex(a *Arguments) value.Value {
 	text := a.Text(0)
 	if len(text)%2 == 1 {
 		text = "0" + text
 	}
 	if raw, err := hex.DecodeString(text); err == nil {
-		return raw
+		return value.Bytes(raw)
 	}
-	return nil
+	return value.Null
 }
 
-func toBase64(a *Arguments) any {
+func toBase64(a *Arguments) value.Value {
 	const bytesInLine = 57
 	raw := asBytes(a.raw(0))
 	text := make([]byte, 0, len(raw)*7/5+4)
 	for line := range slices.Chunk(raw, bytesInLine) {
 		text = append(base64.StdEncoding.AppendEncode(text, line), '\n')
 	}
-	return encodings.BytesToString(bytes.TrimSuffix(text, []byte("\n")))
+	return value.Text(encodings.BytesToString(bytes.TrimSuffix(text, []byte("\n"))))
 }
 
 var withoutBlanks = strings.NewReplacer(" ", "", "\t", "")
 
-func fromBase64(a *Arguments) any {
+func fromBase64(a *Arguments) value.Value {
 	if raw, err := base64.StdEncoding.DecodeString(withoutBlanks.Replace(a.Text(0))); err == nil {
-		return raw
+		return value.Bytes(raw)
 	}
-	return nil
+	return value.Null
 }
 
-func sha2(a *Arguments) any {
+func sha2(a *Arguments) value.Value {
 	switch raw := asBytes(a.raw(0)); a.count(1, 0) {
 	case 224:
-		return fmt.Sprintf("%x", sha256.Sum224(raw))
+		return value.Text(fmt.Sprintf("%x", sha256.Sum224(raw)))
 	case 0, 256:
-		return fmt.Sprintf("%x", sha256.Sum256(raw))
+		return value.Text(fmt.Sprintf("%x", sha256.Sum256(raw)))
 	case 384:
-		return fmt.Sprintf("%x", sha512.Sum384(raw))
+		return value.Text(fmt.Sprintf("%x", sha512.Sum384(raw)))
 	case 512:
-		return fmt.Sprintf("%x", sha512.Sum512(raw))
+		return value.Text(fmt.Sprintf("%x", sha512.Sum512(raw)))
 	}
-	return nil
+	return value.Null
 }
 
 // compress writes the length in four bytes, and then a zlib stream.
-func compress(a *Arguments) any {
+func compress(a *Arguments) value.Value {
 	raw := a.raw(0)
 	if raw == "" {
-		return raw
+		return value.Text(raw)
 	}
 	packed := bytes.NewBuffer(binary.LittleEndian.AppendUint32(nil, uint32(len(raw))))
 	stream := zlib.NewWriter(packed)
 	stream.Write(asBytes(raw)) // a buffer takes everything
 	stream.Close()
-	return packed.Bytes()
+	return value.Bytes(packed.Bytes())
 }
 
 func uncompressedLength(packed string) int64 {
@@ -178,53 +179,53 @@ func uncompressedLength(packed string) int64 {
 }
 
 // uncompress never inflates more than the header says, and takes a header that is too large for corruption.
-func uncompress(a *Arguments) any {
+func uncompress(a *Arguments) value.Value {
 	const bestRatio, errCorrupted = 1032, 1259
 	packed := a.raw(0)
 	length := uncompressedLength(packed)
 	if packed == "" {
-		return packed
+		return value.Text(packed)
 	} else if length > 0 && length <= bestRatio*int64(len(packed)) && a.reserve(length) {
 		raw := make([]byte, length+1)
 		if stream, err := zlib.NewReader(strings.NewReader(packed[4:])); err == nil {
 			if n, err := io.ReadFull(stream, raw); int64(n) == length && err == io.ErrUnexpectedEOF {
-				return raw[:n:n]
+				return value.Bytes(raw[:n:n])
 			}
 		}
 	}
 	a.Env.warn(errCorrupted, "ZLIB: Input data corrupted")
-	return nil
+	return value.Null
 }
 
-func randomBytes(a *Arguments) any {
+func randomBytes(a *Arguments) value.Value {
 	n := a.count(0, 0)
 	if n < 1 || n > 1024 {
 		return a.Fail(sqlerr.Overflow.New("length value is out of range in 'random_bytes'"))
 	}
 	raw := make([]byte, n)
 	a.Env.random().Read(raw)
-	return raw
+	return value.Bytes(raw)
 }
 
-func inetNtoa(a *Arguments) any {
+func inetNtoa(a *Arguments) value.Value {
 	if n := a.bits(0); n <= math.MaxUint32 {
-		return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, uint32(n)))).String()
+		return value.Text(netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, uint32(n)))).String())
 	}
-	return nil
+	return value.Null
 }
 
-func inet6Aton(a *Arguments) any {
+func inet6Aton(a *Arguments) value.Value {
 	if address := parseAddress(a.Text(0)); address.IsValid() {
-		return address.AsSlice()
+		return value.Bytes(address.AsSlice())
 	}
-	return nil
+	return value.Null
 }
 
 // rebase is CONV. A negative base is that of a signed number.
-func rebase(a *Arguments, from, to int) any {
+func rebase(a *Arguments, from, to int) value.Value {
 	text := a.Text(0)
 	if min(max(from, -from), max(to, -to)) < 2 || max(from, -from, to, -to) > 36 || text == "" {
-		return nil
+		return value.Null
 	}
 	var n uint64
 	if kindOf(a.at(0).t) == kindBit || isHexadecimal(a.at(0).t) {
@@ -233,9 +234,9 @@ func rebase(a *Arguments, from, to int) any {
 		n = parseInBase(strings.TrimSpace(text), from)
 	}
 	if to < 0 {
-		return strings.ToUpper(strconv.FormatInt(int64(n), -to))
+		return value.Text(strings.ToUpper(strconv.FormatInt(int64(n), -to)))
 	}
-	return strings.ToUpper(strconv.FormatUint(n, to))
+	return value.Text(strings.ToUpper(strconv.FormatUint(n, to)))
 }
 
 // parseInBase reads as many digits as there are, and gives the nearest number of 64 bits.
@@ -262,19 +263,19 @@ func parseInBase(text string, base int) uint64 {
 }
 
 // inetAton takes the last part of a short address for its last byte.
-func inetAton(a *Arguments) any {
+func inetAton(a *Arguments) value.Value {
 	parts := strings.SplitN(a.Text(0), ".", 5)
 	var n uint64
 	for i, part := range parts {
 		b, err := strconv.ParseUint("0"+part, 10, 8)
 		if err != nil || i > 3 || part == "" && i == len(parts)-1 {
-			return nil
+			return value.Null
 		} else if i < len(parts)-1 {
 			b <<= 24 - 8*i
 		}
 		n |= b
 	}
-	return n
+	return value.Uint(n)
 }
 
 // parseAddress returns the zero address if text is none.
@@ -304,19 +305,19 @@ func isCompatible(raw string) bool {
 }
 
 // printAddress is INET6_NTOA, which leaves out even a single group of zeros.
-func printAddress(a *Arguments) any {
+func printAddress(a *Arguments) value.Value {
 	raw := a.Text(0)
 	address, ok := netip.AddrFromSlice([]byte(raw))
 	if !ok || !types.IsBinaryType(a.at(0).t) {
-		return nil
+		return value.Null
 	} else if isCompatible(raw) && raw[12:14] != "\x00\x00" {
-		return "::" + netip.AddrFrom4([4]byte([]byte(raw[12:]))).String()
+		return value.Text("::" + netip.AddrFrom4([4]byte([]byte(raw[12:]))).String())
 	}
 	text := address.String()
 	if i := strings.Index(":"+text+":", ":0:"); i >= 0 && !strings.Contains(text, "::") {
-		return strings.TrimSuffix(text[:i], ":") + "::" + strings.TrimPrefix(text[i+1:], ":")
+		return value.Text(strings.TrimSuffix(text[:i], ":") + "::" + strings.TrimPrefix(text[i+1:], ":"))
 	}
-	return text
+	return value.Text(text)
 }
 
 // hexadecimalText is the Result of HEX, which asks a number for an integer.

@@ -15,15 +15,17 @@ package expr
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Expr is a scalar expression.
 //
-// Its values have the Go types in which go-mysql-server holds those of Type, but an
-// integer may be of any width. NULL is nil. A large string, blob or JSON value may be a
-// sql.AnyWrapper that has not been read from the store yet.
+// Its values have the form that goes with its Type, but an integer may have the form of either sign, and a DECIMAL may be
+// an integer. A large value has not been read from the store yet, and JSON may be in its stored form. The bytes of a value never
+// change, so anybody may keep it. Since they may be a small part of a page, whoever keeps a value for long should Clone it.
 type Expr interface {
-	Eval(env *Env) (any, error)
+	Eval(env *Env) (value.Value, error)
 	Type() sql.Type
 	// Nullable is false only if the value is never NULL.
 	Nullable() bool
@@ -44,12 +46,12 @@ type ColumnID int32
 // Env is the state of one execution of a statement. It is for one goroutine.
 type Env struct {
 	Ctx    *sql.Context
-	Params []any
+	Params []value.Value
 
 	// Columns holds the current value of every column, by ColumnID. An operator
 	// yields a row by writing its columns here, so a correlated subquery reads an
 	// outer column just as it reads its own.
-	Columns []any
+	Columns []value.Value
 
 	// Executor runs subqueries. It is a plan.Executor, which this package cannot name.
 	Executor any
@@ -77,11 +79,11 @@ type Env struct {
 	FoundRows, Examined int64
 
 	state        map[any]any
-	waitingBytes int64 // of the large values that enclosing expressions hold
-	quiet        bool  // nothing warns
-	badValue     error // see StrictError
-	doubt        any   // see EvalOrDoubt
-	refusal      error // see refuseIfKept and encodeWhole
+	waitingBytes int64       // of the large values that enclosing expressions hold
+	quiet        bool        // nothing warns
+	badValue     error       // see StrictError
+	doubt        value.Value // see EvalOrDoubt
+	refusal      error       // see refuseIfKept and encodeWhole
 }
 
 // State returns what a node keeps during one execution. It is zero at first.

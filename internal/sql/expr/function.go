@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Builder makes expressions under a session's sql_mode and connection collation. It is for one statement.
@@ -37,7 +38,7 @@ type Function struct {
 	// Size bounds the bytes that a call allocates. It is nil if they are few, or if the result
 	// is a part of an argument, or if Eval asks for room itself as it goes.
 	Size func(*Arguments) int64
-	Eval func(*Arguments) any
+	Eval func(*Arguments) value.Value
 }
 
 // Traits are what a planner may need to know about a function.
@@ -279,14 +280,14 @@ var choiceFunctions = []*Function{
 		}
 		return args[1], nil
 	})},
-	{"interval", "nn*", toInt64, TakesNull, nil, func(a *Arguments) any {
-		if a.values[0] == nil {
-			return int64(-1)
+	{"interval", "nn*", toInt64, TakesNull, nil, func(a *Arguments) value.Value {
+		if a.values[0].IsNull() {
+			return value.Int(-1)
 		}
-		n, i := a.decimal(0), 1
-		for i < len(a.values) && (a.values[i] == nil || a.decimal(i).Cmp(n) <= 0) {
+		n, i := a.exact(0), 1
+		for i < len(a.values) && (a.values[i].IsNull() || compareExact(a.exact(i), n) <= 0) {
 			i++
 		}
-		return int64(i - 1)
+		return value.Int(int64(i - 1))
 	}},
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var errUnreadable = errors.New("the store is away")
@@ -34,14 +36,12 @@ func newContext() (*sql.Context, *meteredSession) {
 	return sql.NewContext(context.Background(), sql.WithSession(session)), session
 }
 
-// unreadable is a large string whose read fails.
+// unreadable has large strings whose reads fail.
 type unreadable struct{}
 
-func (unreadable) UnwrapAny(context.Context) (any, error)          { return nil, errUnreadable }
-func (unreadable) IsExactLength() bool                             { return true }
-func (unreadable) MaxByteLength() int64                            { return 100_000 }
-func (unreadable) Hash() any                                       { return 0 }
-func (unreadable) Compare(context.Context, any) (int, bool, error) { return 0, false, nil }
+func (unreadable) BlobReader(base.BlobRef) base.ChunkReader {
+	return func(context.Context, base.Chunks) ([]byte, error) { return nil, errUnreadable }
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -55,7 +55,7 @@ func number(s string) *Literal { return must(Number(s)) }
 
 // param returns a Param that is the only one of env.
 func param(env *Env, l *Literal) *Param {
-	env.Params = []any{l.Value}
+	env.Params = []value.Value{l.Value}
 	return &Param{T: l.T, Sample: l.Value}
 }
 
@@ -86,9 +86,9 @@ func someConstants() (all []*Literal) {
 }
 
 // valuesOf returns what a column holds once each of the constants has been stored in it.
-func valuesOf(env *Env, t sql.Type) (all []any) {
+func valuesOf(env *Env, t sql.Type) (all []value.Value) {
 	for _, l := range someConstants() {
-		if v, _ := Store(env, l.Value, l.T, t); v != nil {
+		if v, _ := Store(env, l.Value, l.T, t); !v.IsNull() {
 			all = append(all, v)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var ofSession = Result{"text", func(d *draft) sql.Type {
@@ -24,10 +25,10 @@ var informationFunctions = []*Function{
 	{Name: "last_insert_id", Operands: "[i", Traits: ReadsSession, Result: builtBy("BIGINT UNSIGNED", func(b *Builder, args []Expr) (Expr, error) {
 		return b.build([]*Function{getLastInsertID, setLastInsertID}[len(args)], args...)
 	})},
-	aboutType("charset", func(e Expr) any { return collationOf(e.Type()).CharacterSet().Name() }),
-	aboutType("collation", func(e Expr) any { return collationOf(e.Type()).Name() }),
-	aboutType("coercibility", func(e Expr) any { return levelOf(e).number() }),
-	aboutType("icu_version", func(Expr) any { return "73.1" }),
+	aboutType("charset", func(e Expr) value.Value { return value.Text(collationOf(e.Type()).CharacterSet().Name()) }),
+	aboutType("collation", func(e Expr) value.Value { return value.Text(collationOf(e.Type()).Name()) }),
+	aboutType("coercibility", func(e Expr) value.Value { return value.Int(levelOf(e).number()) }),
+	aboutType("icu_version", func(Expr) value.Value { return value.Text("73.1") }),
 	refused("load_file", sqlerr.NoFileAccess.New("Varve gives SQL no access to the server's files; use LOAD DATA LOCAL, or the client, instead")),
 	refused("validate_password_strength json_schema_valid json_schema_validation_report json_storage_free json_storage_size", nil),
 }
@@ -49,10 +50,10 @@ type Accounts interface {
 func naming(names string, report func(Accounts) (user, host string, ok bool)) *Function {
 	f := fromLibrary(names, "", ofSession, ReadsSession)
 	own := f.Eval
-	f.Eval = func(a *Arguments) any {
+	f.Eval = func(a *Arguments) value.Value {
 		if session, ok := a.Env.Ctx.Session.(Accounts); ok {
 			if user, host, ok := report(session); ok {
-				return user + "@" + host
+				return value.Text(user + "@" + host)
 			}
 		}
 		return own(a)
@@ -61,32 +62,32 @@ func naming(names string, report func(Accounts) (user, host string, ok bool)) *F
 }
 
 // viewsDefiner stays a call, since a literal would yield more readily to another string's collation.
-var viewsDefiner = &Function{Name: "current_user", Operands: "s", Result: ofSession, Traits: ReadsSession, Eval: func(a *Arguments) any { return a.Text(0) }}
+var viewsDefiner = &Function{Name: "current_user", Operands: "s", Result: ofSession, Traits: ReadsSession, Eval: func(a *Arguments) value.Value { return value.Text(a.Text(0)) }}
 
 // AccountName returns what CURRENT_USER() stands for in a view that has an account's privileges.
 func (b *Builder) AccountName(user, host string) (Expr, error) {
-	return b.build(viewsDefiner, &Literal{user + "@" + host, types.LongText})
+	return b.build(viewsDefiner, &Literal{value.Text(user + "@" + host), types.LongText})
 }
 
 func notingInsertID(f *Function) *Function {
 	eval := f.Eval
 	f.Traits |= TakesNull | MayBeNull
-	f.Eval = func(a *Arguments) any {
+	f.Eval = func(a *Arguments) value.Value {
 		a.Env.SetInsertID = true
-		if a.values[0] != nil {
+		if !a.values[0].IsNull() {
 			return eval(a)
 		}
 		a.Env.Ctx.GetLastQueryInfo().LastInsertId.Store(0)
-		return nil
+		return value.Null
 	}
 	return f
 }
 
 // aboutType is a function whose result is known once its argument has been bound.
-func aboutType(name string, describe func(Expr) any) *Function {
+func aboutType(name string, describe func(Expr) value.Value) *Function {
 	f := &Function{Name: name, Operands: "x", Traits: TakesNull, Result: builtBy("a constant", func(_ *Builder, args []Expr) (Expr, error) {
 		v := describe(append(args, Null)[0])
-		if text, ok := v.(string); ok {
+		if text, ok := asString(v); ok {
 			return stringLiteral(text, sql.Collation_utf8mb3_general_ci), nil
 		}
 		return &Literal{v, types.Int64}, nil

@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"github.com/cockroachdb/apd/v3"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // integer holds any signed or unsigned value of 64 bits. Zero is not negative.
@@ -22,31 +24,13 @@ func signed(n int64) integer {
 	return integer{abs: uint64(n)}
 }
 
-// toInteger returns false unless v is an integer, of whatever width.
-func toInteger(v any) (integer, bool) {
-	switch v := v.(type) {
-	case int64:
-		return signed(v), true
-	case int32:
-		return signed(int64(v)), true
-	case uint64:
-		return integer{abs: v}, true
-	case uint32:
-		return integer{abs: uint64(v)}, true
-	case int8:
-		return signed(int64(v)), true
-	case uint8:
-		return integer{abs: uint64(v)}, true
-	case int16:
-		return signed(int64(v)), true
-	case uint16:
-		return integer{abs: uint64(v)}, true
-	case int:
-		return signed(int64(v)), true
-	case uint:
-		return integer{abs: uint64(v)}, true
-	case bool:
-		return signed(truthOf(v)), true
+// toInteger returns false unless v is an integer.
+func toInteger(v value.Value) (integer, bool) {
+	switch v.Form() {
+	case value.FormInt:
+		return signed(v.Int()), true
+	case value.FormUint:
+		return integer{abs: v.Uint()}, true
 	}
 	return integer{}, false
 }
@@ -78,13 +62,13 @@ func (n integer) clamp(width int, unsigned bool) (_ integer, fits bool) {
 }
 
 // as returns n as a BIGINT, signed or not, or false if it is out of that range.
-func (n integer) as(unsigned bool) (any, bool) {
+func (n integer) as(unsigned bool) (value.Value, bool) {
 	if _, fits := n.clamp(64, unsigned); !fits {
-		return nil, false
+		return value.Null, false
 	} else if unsigned {
-		return n.abs, true
+		return value.Uint(n.abs), true
 	}
-	return int64(n.bits()), true
+	return value.Int(int64(n.bits())), true
 }
 
 func (n integer) compare(m integer) int {

@@ -6,14 +6,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // unit is one that an interval may have. Its size is in months, or else in microseconds.
@@ -108,9 +107,7 @@ func (s shift) amount(a *Arguments) (_ int64, fits bool) {
 	case len(s.units) > 1:
 		total, fits = s.compound(wholeCharacters(strings.Trim(a.Text(1), blanks), maxTimeText))
 	case last.name == "SECOND":
-		seconds := new(apd.Decimal).Set(a.decimal(1))
-		seconds.Exponent += timespan.MaxDigits
-		total, fits = wholeOf(seconds)
+		total, fits = microsecondsIn(a.exact(1))
 	default:
 		total, fits = a.whole(1).times(signed(last.size))
 	}
@@ -138,18 +135,18 @@ func (s shift) compound(text string) (total integer, fits bool) {
 	return total.withSign(strings.HasPrefix(text, "-")), true
 }
 
-func (s shift) eval(a *Arguments) any {
+func (s shift) eval(a *Arguments) value.Value {
 	amount, fits := s.amount(a)
 	if kindOf(a.call.t) == kindSpan {
 		span, ok := a.span(0)
 		if end := span.Microseconds() + amount; ok && fits && max(end, -end) <= timespan.Max.Microseconds() {
-			return types.Timespan(end)
+			return value.Duration(end)
 		}
 		return a.overflowed()
 	}
 	t, ok := a.date(0)
 	if !ok {
-		return nil
+		return value.Null
 	} else if !fits {
 		return a.overflowed()
 	} else if s.last().months {
@@ -161,14 +158,14 @@ func (s shift) eval(a *Arguments) any {
 	if !inRange(t) {
 		return a.overflowed()
 	} else if !kindOf(a.call.t).hasDate() && s.last().isOfDays() && !a.at(0).moment(a.Env).timed {
-		return momentText(t, false, 0)
+		return value.Text(momentText(t, false, 0))
 	}
 	return a.moment(t)
 }
 
-func (a *Arguments) overflowed() any {
+func (a *Arguments) overflowed() value.Value {
 	a.Env.warn(errTimeOverflow.Number, "Datetime function: datetime field overflow")
-	return nil
+	return value.Null
 }
 
 // TimestampDiff returns how many whole units there are between two dates.
@@ -177,18 +174,18 @@ func (b *Builder) TimestampDiff(unitName string, from, to Expr) (Expr, error) {
 	if len(units) != 1 {
 		return nil, errUnknownUnit(unitName)
 	}
-	return apply(&Function{Name: "timestampdiff", Traits: MayBeNull, Eval: func(a *Arguments) any {
+	return apply(&Function{Name: "timestampdiff", Traits: MayBeNull, Eval: func(a *Arguments) value.Value {
 		from, fromKnown := a.date(0)
 		to, toKnown := a.date(1)
 		switch {
 		case !fromKnown || !toKnown:
-			return nil
+			return value.Null
 		case !units[0].months:
-			return (to.UnixMicro() - from.UnixMicro()) / units[0].size
+			return value.Int((to.UnixMicro() - from.UnixMicro()) / units[0].size)
 		case to.Before(from):
-			return -wholeMonths(to, from) / units[0].size
+			return value.Int(-wholeMonths(to, from) / units[0].size)
 		}
-		return wholeMonths(from, to) / units[0].size
+		return value.Int(wholeMonths(from, to) / units[0].size)
 	}}, types.Int64, forTime(from), forTime(to)).printedAs("timestampdiff(" + strings.ToLower(units[0].name) + ", %s, %s)"), nil
 }
 
@@ -206,7 +203,7 @@ func (b *Builder) Extract(unitName string, e Expr) (Expr, error) {
 	if units == nil {
 		return nil, errUnknownUnit(unitName)
 	}
-	f := &Function{Name: "extract", Traits: MayBeNull, Eval: func(a *Arguments) any { return extractUnits(a, units) }}
+	f := &Function{Name: "extract", Traits: MayBeNull, Eval: func(a *Arguments) value.Value { return extractUnits(a, units) }}
 	c := apply(f, types.Int64, forTime(e))
 	c.letters = "t"
 	if units[len(units)-1].isOfDays() {
@@ -216,13 +213,13 @@ func (b *Builder) Extract(unitName string, e Expr) (Expr, error) {
 }
 
 // extractUnits joins the digits of each unit, and gives them a TIME's sign.
-func extractUnits(a *Arguments, wanted []unit) any {
+func extractUnits(a *Arguments, wanted []unit) value.Value {
 	t, x := types.ZeroTime, a.at(0)
 	var span time.Duration
 	var ok bool
 	datePart := func(name string) int { return dateParts[name](t) }
 	d, incomplete := incompleteDate{}, false
-	if (wanted[len(wanted)-1].isOfDays() || partial.Is(x.v)) && !strings.EqualFold(wanted[0].name, "week") {
+	if (wanted[len(wanted)-1].isOfDays() || isPartial(x.v)) && !strings.EqualFold(wanted[0].name, "week") {
 		d, incomplete = a.incompleteDate(0)
 	}
 	if incomplete {
@@ -234,7 +231,7 @@ func extractUnits(a *Arguments, wanted []unit) any {
 		span, ok = a.span(0)
 	}
 	if !ok {
-		return nil
+		return value.Null
 	}
 	var n int64
 	for _, u := range wanted {
@@ -250,7 +247,7 @@ func extractUnits(a *Arguments, wanted []unit) any {
 		}
 	}
 	if span < 0 {
-		return -n
+		return value.Int(-n)
 	}
-	return n
+	return value.Int(n)
 }

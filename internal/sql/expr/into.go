@@ -1,6 +1,10 @@
 package expr
 
-import "github.com/dolthub/go-mysql-server/sql"
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/value"
+)
 
 // JustAssigned is a variable, as it is read by an item of a SELECT ... INTO after an earlier item has been assigned to it.
 type JustAssigned struct {
@@ -30,7 +34,7 @@ func OutgrowsVariable(variable, item Expr) bool {
 	return !now.isNumber() || was.isInteger() && (now == kindFloat || now == kindDecimal && scaleOf(item.Type()) > 0)
 }
 
-func (a *JustAssigned) Eval(env *Env) (any, error) {
+func (a *JustAssigned) Eval(env *Env) (value.Value, error) {
 	v, err := a.Expr.Eval(env)
 	if err != nil || a.local == nil {
 		return v, err

@@ -9,11 +9,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var (
@@ -29,10 +31,10 @@ var (
 	jsonText = Result{"text", func(*draft) sql.Type { return stringType(sql.Collation_utf8mb4_bin, unbounded) }}
 
 	// toMember makes a document of a value, and toDocument also parses a string.
-	toMember   = &Function{Name: "as_json", Eval: func(a *Arguments) any { return types.JSONDocument{Val: a.member(0)} }}
-	toDocument = &Function{Name: "cast_as_json", Eval: func(a *Arguments) any {
-		if _, isText := asString(a.values[0]); isText {
-			return types.JSONDocument{Val: a.document(0)}
+	toMember   = &Function{Name: "as_json", Eval: func(a *Arguments) value.Value { return row.Document(a.member(0)) }}
+	toDocument = &Function{Name: "cast_as_json", Eval: func(a *Arguments) value.Value {
+		if _, isText := a.at(0).asString(); isText {
+			return row.Document(a.document(0))
 		}
 		return toMember.Eval(a)
 	}}
@@ -45,12 +47,12 @@ var jsonFunctions = []*Function{
 	{"json_value", "j[ss", Result{"text, or the type that it names", settleValue}, MayBeNull | seeks, nil, scalarAt},
 	{"json_keys", "j[s", toJSON, MayBeNull | seeks, nil, jsonKeys},
 	{"json_length", "j[s", toInt64, MayBeNull | seeks, nil, jsonLength},
-	{"json_depth", "j", toInt64, 0, nil, func(a *Arguments) any { return levels(a.document(0)) }},
+	{"json_depth", "j", toInt64, 0, nil, func(a *Arguments) value.Value { return value.Int(levels(a.document(0))) }},
 	{"json_type", "j", jsonText, 0, nil, jsonType},
 	{"json_valid", "x", toInt64, truthValued, nil, jsonValid},
 	{"json_contains", "jj[s", toInt64, truthValued | MayBeNull | seeks, nil, contains},
 	{"json_contains_path", "jss*", toInt64, truthValued | TakesNull | MayBeNull, nil, containsPath},
-	{"json_overlaps", "jj", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(document.Overlaps(a.sought(0), a.sought(1))) }},
+	{"json_overlaps", "jj", toInt64, truthValued, nil, func(a *Arguments) value.Value { return value.Bool(document.Overlaps(a.sought(0), a.sought(1))) }},
 	{"json_search", "jss[ss*", Result{"JSON", settleSearch}, TakesNull | MayBeNull, nil, search},
 	{"json_set", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Set)},
 	{"json_insert", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Insert)},
@@ -62,7 +64,7 @@ var jsonFunctions = []*Function{
 	{"json_merge_patch", "jj*", toJSON, TakesNull | MayBeNull, nil, patch},
 	{"json_quote", "s", jsonText, 0, nil, jsonQuote},
 	{"json_unquote", "s", jsonText, 0, nil, unquote},
-	{"json_pretty", "j", jsonText, 0, nil, func(a *Arguments) any { return a.print(a.document(0), true) }},
+	{"json_pretty", "j", jsonText, 0, nil, func(a *Arguments) value.Value { return value.Text(a.print(a.document(0), true)) }},
 }
 
 var (
@@ -74,34 +76,46 @@ var (
 
 // document reads an argument as JSON.
 func (a *Arguments) document(i int) any {
-	if doc, ok := a.values[i].(types.JSONDocument); ok {
-		return doc.Val
+	if doc, ok := row.DocumentOf(a.values[i]); ok {
+		return doc
 	}
-	text, ok := asString(a.values[i])
+	text, ok := a.at(i).asString()
 	if !ok {
-		return a.Fail(errNotADocument.New("Invalid data type for JSON data in argument %d to function %s; a JSON string or JSON type is required.", i+1, a.call.name()))
+		a.Fail(errNotADocument.New("Invalid data type for JSON data in argument %d to function %s; a JSON string or JSON type is required.", i+1, a.call.name()))
+		return nil
 	}
 	doc, ok, err := parseDocument(a.Env, text)
 	a.Fail(err)
 	if !ok {
-		return a.Fail(errInvalidArgument.New("Invalid JSON text in argument %d to function %s: '%.100s'", i+1, a.call.name(), text))
+		a.Fail(errInvalidArgument.New("Invalid JSON text in argument %d to function %s: '%.100s'", i+1, a.call.name(), text))
+		return nil
 	}
-	a.keep(types.JSONDocument{Val: doc})
+	a.keep(row.Document(doc))
 	return doc
+}
+
+// remember takes the value of e. If that is a column's document in its stored form, the column keeps it from now on in
+// a form that is parsed at most once, however many functions and rows of a join read it.
+func (env *Env) remember(e Expr, v value.Value) value.Value {
+	if column, ok := e.(*Column); ok && v.Form() == value.FormBytes && column.T.Type() == sqltypes.TypeJSON {
+		v = row.Searchable(v)
+		env.Columns[column.ID] = v
+	}
+	return v
 }
 
 // takeUnparsed takes the first argument as a scan has left it, if that is unparsed.
 func (a *Arguments) takeUnparsed() {
 	if column, ok := a.call.args[0].(*Column); ok {
-		if stored, ok := a.Env.Columns[column.ID].(*row.Unparsed); ok {
-			a.values = append(a.values, stored)
+		if v := a.Env.remember(column, a.Env.Columns[column.ID]); row.UnparsedOf(v) != nil {
+			a.values = append(a.values, v)
 		}
 	}
 }
 
 // searched reads the first argument of a function that seeks. The result is only for find.
 func (a *Arguments) searched() any {
-	if stored, ok := a.values[0].(*row.Unparsed); ok {
+	if stored := row.UnparsedOf(a.values[0]); stored != nil {
 		return stored
 	}
 	return a.document(0)
@@ -110,7 +124,7 @@ func (a *Arguments) searched() any {
 // sought is document for what is looked for in each row. A short text that stays the same is parsed once in an execution.
 func (a *Arguments) sought(i int) any {
 	const shortBytes = 256
-	text, _ := a.values[i].(string)
+	text, _ := a.at(i).asString()
 	if text == "" || len(text) > shortBytes {
 		return a.document(i)
 	}
@@ -137,7 +151,7 @@ func ConditionAsBoolean(e Expr) Expr {
 	return apply(toBoolean, types.JSON, e).printedAs("%s")
 }
 
-var toBoolean = &Function{Name: "as_json_boolean", Eval: func(a *Arguments) any { return types.JSONDocument{Val: isTrue(a.values[0])} }}
+var toBoolean = &Function{Name: "as_json_boolean", Eval: func(a *Arguments) value.Value { return row.Document(IsTrue(a.values[0])) }}
 
 // asMember returns e as a document of its own. A string is not parsed.
 func asMember(e Expr) Expr { return apply(toMember, types.JSON, ConditionAsBoolean(e)) }
@@ -159,8 +173,8 @@ func (a *Arguments) member(i int) any {
 }
 
 // made returns a document that a function has made, unless it is too large or too deep.
-func (a *Arguments) made(doc any) any {
-	result := types.JSONDocument{Val: doc}
+func (a *Arguments) made(doc any) value.Value {
+	result := row.Document(doc)
 	if bytes := ValueBytes(result); bytes >= unaffordable || bytes > MaxValueBytes && printedBytes(doc, 0, false) > MaxValueBytes {
 		a.reserve(unaffordable)
 	} else if depthOf(doc) > maxDepth {
@@ -220,7 +234,7 @@ func (a *Arguments) find(doc any, path document.Path) []any {
 		doc, path = part, rest
 	}
 	if path.Plural() {
-		a.Fail(a.Env.afford(placeFactor * ValueBytes(doc)))
+		a.Fail(a.Env.afford(placeFactor * memberBytes(doc)))
 	}
 	if a.err != nil {
 		return nil
@@ -229,16 +243,16 @@ func (a *Arguments) find(doc any, path document.Path) []any {
 }
 
 // gather returns what was found as one document, or NULL.
-func (a *Arguments) gather(found []any, plural bool) any {
+func (a *Arguments) gather(found []any, plural bool) value.Value {
 	if len(found) == 0 {
-		return nil
+		return value.Null
 	} else if plural {
 		return a.made(found)
 	}
-	return types.JSONDocument{Val: found[0]}
+	return row.Document(found[0])
 }
 
-func jsonArray(a *Arguments) any {
+func jsonArray(a *Arguments) value.Value {
 	array := make([]any, len(a.values))
 	for i := range array {
 		array[i] = a.member(i)
@@ -246,10 +260,10 @@ func jsonArray(a *Arguments) any {
 	return a.made(array)
 }
 
-func jsonObject(a *Arguments) any {
+func jsonObject(a *Arguments) value.Value {
 	object := make(map[string]any, len(a.values)/2)
 	for i := 0; i < len(a.values); i += 2 {
-		if a.values[i] == nil {
+		if a.values[i].IsNull() {
 			return a.Fail(errNullKey)
 		}
 		key := a.Text(i)
@@ -259,7 +273,7 @@ func jsonObject(a *Arguments) any {
 	return a.made(object)
 }
 
-func extract(a *Arguments) any {
+func extract(a *Arguments) value.Value {
 	doc, first := a.searched(), a.path(1)
 	found := a.find(doc, first)
 	for i := 2; i < len(a.values) && a.proceeds() && a.reserve(cellBytes*int64(len(found))); i++ {
@@ -274,15 +288,14 @@ func (a *Arguments) part(path func(int) document.Path) (doc any, ok bool) {
 	if len(a.values) > 1 {
 		wanted = path(1)
 	}
-	found, ok := a.gather(a.find(doc, wanted), wanted.Plural()).(types.JSONDocument)
-	return found.Val, ok
+	return row.DocumentOf(a.gather(a.find(doc, wanted), wanted.Plural()))
 }
 
-func jsonKeys(a *Arguments) any {
+func jsonKeys(a *Arguments) value.Value {
 	doc, _ := a.part(func(i int) document.Path { return a.singularPath(i).WithoutWrapping() })
 	object, ok := doc.(map[string]any)
 	if !ok {
-		return nil
+		return value.Null
 	}
 	keys := make([]any, 0, len(object))
 	for _, key := range sortedKeys(object) {
@@ -291,16 +304,16 @@ func jsonKeys(a *Arguments) any {
 	return a.made(keys)
 }
 
-func jsonLength(a *Arguments) any {
+func jsonLength(a *Arguments) value.Value {
 	doc, found := a.part(a.path)
 	if array, ok := doc.([]any); ok {
-		return int64(len(array))
+		return value.Int(int64(len(array)))
 	} else if object, ok := doc.(map[string]any); ok {
-		return int64(len(object))
+		return value.Int(int64(len(object)))
 	} else if found {
-		return int64(1)
+		return value.Int(1)
 	}
-	return nil
+	return value.Null
 }
 
 // levels is JSON_DEPTH, in which a scalar and an empty array both count as one.
@@ -331,21 +344,21 @@ func settleValue(d *draft) sql.Type {
 	return nil
 }
 
-func scalarAt(a *Arguments) any {
+func scalarAt(a *Arguments) value.Value {
 	doc, path := a.searched(), document.Path{}
 	if len(a.values) > 1 {
 		path = a.path(1)
 	}
 	found := a.find(doc, path)
 	if len(found) != 1 || found[0] == nil {
-		return nil
+		return value.Null
 	} else if kindOf(a.call.t) == kindJSON {
-		return types.JSONDocument{Val: found[0]}
+		return row.Document(found[0])
 	}
-	if v, err := Store(a.Env, a.unquoted(found[0]), types.LongText, a.call.t); err == nil {
+	if v, err := Store(a.Env, value.Text(a.unquoted(found[0])), types.LongText, a.call.t); err == nil {
 		return v
 	}
-	return nil
+	return value.Null
 }
 
 func (a *Arguments) unquoted(doc any) string {
@@ -355,62 +368,63 @@ func (a *Arguments) unquoted(doc any) string {
 	return a.print(doc, false)
 }
 
-func jsonType(a *Arguments) any {
+func jsonType(a *Arguments) value.Value {
 	doc := a.document(0)
 	switch doc := doc.(type) {
 	case nil:
-		return "NULL"
+		return value.Text("NULL")
 	case bool:
-		return "BOOLEAN"
+		return value.Text("BOOLEAN")
 	case string:
-		return "STRING"
+		return value.Text("STRING")
 	case []any:
-		return "ARRAY"
+		return value.Text("ARRAY")
 	case map[string]any:
-		return "OBJECT"
+		return value.Text("OBJECT")
 	case document.Typed:
-		return doc.Type.String()
+		return value.Text(doc.Type.String())
 	case *apd.Decimal:
-		return "DOUBLE"
+		return value.Text("DOUBLE")
 	case float64:
 		if doc != math.Trunc(doc) || math.Abs(doc) >= 1<<53 {
-			return "DOUBLE"
+			return value.Text("DOUBLE")
 		}
 	}
-	if (value{doc, types.Null}).float(nil) > math.MaxUint32 {
-		return document.Unsigned.String()
+	if scalarOf(doc).float(nil) > math.MaxUint32 {
+		return value.Text(document.Unsigned.String())
 	}
-	return "INTEGER"
+	return value.Text("INTEGER")
 }
 
-func jsonValid(a *Arguments) any {
-	text, isText := asString(a.values[0])
+func jsonValid(a *Arguments) value.Value {
+	text, isText := a.at(0).asString()
 	if k := kindOf(a.at(0).t); k == kindJSON || !isText {
-		return truthOf(k == kindJSON)
+		return value.Bool(k == kindJSON)
 	}
 	_, ok, err := parseDocument(a.Env, text)
 	a.Fail(err)
-	return truthOf(ok)
+	return value.Bool(ok)
 }
 
-func jsonQuote(a *Arguments) any {
+func jsonQuote(a *Arguments) value.Value {
 	if !kindOf(a.at(0).t).isString() || !utf8.ValidString(a.Text(0)) {
 		return a.Fail(errNotAString.New("Incorrect type for argument 1 in function json_quote."))
 	}
-	return a.print(a.Text(0), false)
+	return value.Text(a.print(a.Text(0), false))
 }
 
 // unquote leaves alone what is not in quotes.
-func unquote(a *Arguments) any {
+func unquote(a *Arguments) value.Value {
 	if k := kindOf(a.at(0).t); k == kindJSON {
-		return a.unquoted(a.document(0))
+		return value.Text(a.unquoted(a.document(0)))
 	} else if !k.isString() || !utf8.ValidString(a.Text(0)) {
 		return a.Fail(errNotAString.New("Incorrect type for argument 1 in function json_unquote."))
 	} else if text := a.Text(0); len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {
-		return text
+		return value.Text(text)
 	}
-	a.values[0] = a.Text(0)
-	return a.document(0)
+	a.values[0] = value.Text(a.Text(0))
+	text, _ := a.document(0).(string)
+	return value.Text(text)
 }
 
 func (a *Arguments) singularPath(i int) document.Path {
@@ -422,7 +436,7 @@ func (a *Arguments) singularPath(i int) document.Path {
 	return path
 }
 
-func merge(a *Arguments) any {
+func merge(a *Arguments) value.Value {
 	doc := a.document(0)
 	for i := 1; i < len(a.values) && a.proceeds(); i++ {
 		doc = document.Merge(doc, a.document(i))
@@ -431,11 +445,11 @@ func merge(a *Arguments) any {
 }
 
 // patch is NULL after a NULL, until a patch that is no object replaces everything.
-func patch(a *Arguments) any {
+func patch(a *Arguments) value.Value {
 	var doc any
 	known := false
 	for i, v := range a.values {
-		if v == nil || !a.proceeds() {
+		if v.IsNull() || !a.proceeds() {
 			known = false
 			continue
 		}
@@ -447,12 +461,12 @@ func patch(a *Arguments) any {
 		}
 	}
 	if !known {
-		return nil
+		return value.Null
 	}
 	return a.made(doc)
 }
 
-func remove(a *Arguments) any {
+func remove(a *Arguments) value.Value {
 	doc := a.document(0)
 	for i := 1; i < len(a.values) && a.proceeds(); i++ {
 		changed, err := document.Remove(doc, a.singularPath(i))
@@ -463,15 +477,15 @@ func remove(a *Arguments) any {
 }
 
 // changing makes a change for each pair of a path and a value.
-func changing(change document.Change) func(*Arguments) any {
-	return func(a *Arguments) any {
-		if a.values[0] == nil {
-			return nil
+func changing(change document.Change) func(*Arguments) value.Value {
+	return func(a *Arguments) value.Value {
+		if a.values[0].IsNull() {
+			return value.Null
 		}
 		doc := a.document(0)
 		for i := 1; i+1 < len(a.values) && a.proceeds(); i += 2 {
-			if a.values[i] == nil {
-				return nil
+			if a.values[i].IsNull() {
+				return value.Null
 			}
 			var err error
 			doc, err = change(doc, a.singularPath(i), a.member(i+1))

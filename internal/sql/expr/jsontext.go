@@ -14,6 +14,7 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -22,6 +23,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // A document is held as nil, a bool, a string, a number, a document.Typed, an []any or a map[string]any.
@@ -43,11 +45,11 @@ func parsedBytes(text string) int64 {
 }
 
 // DocumentBytes estimates the memory that v takes once it is parsed as JSON. It is 0 if v has been parsed.
-func DocumentBytes(env *Env, v any) (_ int64, err error) {
-	if stored, ok := v.(types.JSONBytes); ok {
-		v, err = stored.GetBytes(env.Ctx)
+func DocumentBytes(env *Env, v value.Value) (int64, error) {
+	if v.Form() == value.FormDocument {
+		return 0, nil
 	}
-	text, _ := asString(v)
+	text, err := fetchString(env, v)
 	return parsedBytes(text), err
 }
 
@@ -143,9 +145,9 @@ func isFinite(doc any) bool {
 }
 
 // member returns a value as a part of a document. A string is not parsed.
-func (x value) member() any {
+func (x datum) member() any {
 	switch k := kindOf(x.t); {
-	case x.v == nil:
+	case x.v.IsNull():
 		return nil
 	case k == kindFloat:
 		if f := x.float(nil); f != math.Trunc(f) || math.Abs(f) >= 1<<53 {
@@ -154,10 +156,10 @@ func (x value) member() any {
 			return row.WholeDouble(f) // a decimal would lose the sign
 		}
 		return rescale(x.decimal(nil), 1, halfAway)
-	case k == kindDecimal && hasHiddenPlaces(x.t) && int(-x.decimal(nil).Exponent) > scaleOf(x.t): // a document shows them
+	case k == kindDecimal && hasHiddenPlaces(x.t) && placesIn(x.v) > scaleOf(x.t): // a document shows them
 		return document.Typed{Type: document.Decimal, Value: x.decimal(nil)}
 	case k == kindDecimal:
-		return document.Typed{Type: document.Decimal, Value: rescale(x.decimal(nil), min(scaleOf(x.t), ownPlaces(x.decimal(nil), x.t)), halfAway)}
+		return document.Typed{Type: document.Decimal, Value: rescale(x.decimal(nil), min(scaleOf(x.t), ownPlaces(x.v, x.t)), halfAway)}
 	case k == kindSigned && int64(x.bits(nil)) > math.MaxUint32:
 		return document.Typed{Type: document.Signed, Value: int64(x.bits(nil))}
 	case k == kindSigned:
@@ -167,22 +169,22 @@ func (x value) member() any {
 	case k == kindDate:
 		return document.Typed{Type: document.Date, Value: x.text()}
 	case k == kindSpan:
-		return document.Typed{Type: document.Time, Value: value{x.v, timespan.Of(timespan.MaxDigits)}.text()}
+		return document.Typed{Type: document.Time, Value: datum{x.v, timespan.Of(timespan.MaxDigits)}.text()}
 	case k == kindMoment:
-		return document.Typed{Type: document.Datetime, Value: value{x.v, types.DatetimeMaxPrecision}.text()}
+		return document.Typed{Type: document.Datetime, Value: datum{x.v, types.DatetimeMaxPrecision}.text()}
 	case k == kindBit:
 		return document.Typed{Type: document.Bit, Value: x.opaque()}
 	case k == kindBytes:
 		return document.Typed{Type: document.Blob, Value: x.opaque()}
 	}
-	if doc, ok := x.v.(types.JSONDocument); ok {
-		return doc.Val
+	if doc, ok := row.DocumentOf(x.v); ok {
+		return doc
 	}
 	return x.text()
 }
 
 // opaque returns how bytes print in a document: the protocol's number for their type, and then lines of base 64.
-func (x value) opaque() string {
+func (x datum) opaque() string {
 	const varchar, tinyBlob, mediumBlob, longBlob = 15, 249, 250, 251
 	code, _ := sqltypes.TypeToMySQL(x.t.Type())
 	switch x.t.Type() {
@@ -241,6 +243,8 @@ func appendJSON(dst []byte, doc any, depth int, pretty bool) []byte {
 		return strconv.AppendBool(dst, doc)
 	case string:
 		return appendQuoted(dst, doc)
+	case *apd.Decimal: // whose zero may have a sign
+		return doc.Append(dst, 'f')
 	case float64:
 		if doc == math.Trunc(doc) && math.Abs(doc) < 1<<53 {
 			return strconv.AppendInt(dst, int64(doc), 10)
@@ -255,7 +259,7 @@ func appendJSON(dst []byte, doc any, depth int, pretty bool) []byte {
 			return appendJSON(append(appendQuoted(dst, keys[i]), ": "...), doc[keys[i]], depth+1, pretty)
 		})
 	}
-	return append(dst, value{doc, types.Null}.text()...)
+	return append(dst, scalarOf(doc).text()...)
 }
 
 func appendList(dst []byte, brackets string, n, depth int, pretty bool, appendPart func([]byte, int) []byte) []byte {

@@ -8,8 +8,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var (
@@ -53,13 +55,13 @@ func StringOf(collation sql.CollationID, length int) (sql.Type, error) {
 	return stringType(collation, length), CheckCollation(collation)
 }
 
-func valueAt(a *Arguments) any {
-	if a.values[0] == nil || a.values[1] == nil {
-		return nil
+func valueAt(a *Arguments) value.Value {
+	if a.values[0].IsNull() || a.values[1].IsNull() {
+		return value.Null
 	}
 	path := a.path(1)
 	if a.err != nil {
-		return nil
+		return value.Null
 	}
 	doc := a.searched()
 	if invalid := a.err; errInvalidArgument.Is(invalid) {
@@ -72,9 +74,9 @@ func valueAt(a *Arguments) any {
 	case len(found) > 1:
 		return a.respond(onError, errSeveralValues.New("More than one value was found by 'json_value' on the specified path."))
 	case found[0] == nil:
-		return nil
+		return value.Null
 	case kindOf(a.call.t) == kindJSON:
-		return types.JSONDocument{Val: found[0]}
+		return row.Document(found[0])
 	default:
 		v, err := a.returned(found[0])
 		if _, misfit := errors.AsType[*Misfit](err); misfit {
@@ -85,7 +87,7 @@ func valueAt(a *Arguments) any {
 	}
 }
 
-func (a *Arguments) respond(at int, failure error) any {
+func (a *Arguments) respond(at int, failure error) value.Value {
 	if a.count(at+1, 0) != 0 {
 		return a.Fail(failure)
 	}
@@ -98,22 +100,22 @@ func (a *Arguments) respond(at int, failure error) any {
 func sameEverywhere(ctx *sql.Context) *Env { return &Env{Ctx: ctx, quiet: true, Rules: TableRules} }
 
 // returned converts what was found, or gives a *Misfit. Unlike a column, it rounds no text to an integer, and takes no number for a date.
-func (a *Arguments) returned(found any) (any, error) {
-	to, x := kindOf(a.call.t), value{a.unquoted(found), types.LongText}
+func (a *Arguments) returned(found any) (value.Value, error) {
+	to, x := kindOf(a.call.t), datum{value.Text(a.unquoted(found)), types.LongText}
 	text, isText := document.Scalar(found).(string)
 	switch truth, isTruth := found.(bool); {
 	case to == kindFloat && isText && text == "":
-		x.v = "0"
+		x.v = value.Text("0")
 	case to.isInteger() && isText && strings.ContainsAny(text, ".eE"), to.isTemporal() && !isText:
-		return nil, truncated
+		return value.Null, truncated
 	case to == kindYear:
 		if year := atoi(x.text()); x.text() != "0" && (year < 1901 || year > 2155) {
-			return nil, outOfRange
+			return value.Null, outOfRange
 		}
 	case to.isNumber() && isTruth:
-		x = value{truthOf(truth), types.Int64}
+		x = datum{value.Bool(truth), types.Int64}
 	case to.isInteger() && isDouble(found):
-		x = value{found, types.Float64}
+		x = datum{value.Float(found.(float64)), types.Float64}
 	case to.isTemporal():
 		return x.returnedTime(sameEverywhere(a.Env.Ctx), a.call.t)
 	}
@@ -121,18 +123,18 @@ func (a *Arguments) returned(found any) (any, error) {
 }
 
 // returnedTime takes only text that has all the parts of its type, and cuts off a fraction that does not fit.
-func (x value) returnedTime(env *Env, to sql.Type) (any, error) {
+func (x datum) returnedTime(env *Env, to sql.Type) (value.Value, error) {
 	unit := timespan.Of(scaleOf(to)).Unit()
 	if kindOf(to) == kindSpan {
 		span, ok, trailing := x.anySpan(env)
 		if !ok || trailing || span.Abs() > timespan.Max || !strings.Contains(x.text(), ":") {
-			return nil, truncated
+			return value.Null, truncated
 		}
 		return spanValue(span.Truncate(unit)), nil
 	}
 	r := x.moment(env)
 	if !r.ok || r.trailing || isZeroDate(r.Time) || kindOf(to) == kindMoment && !r.timed {
-		return nil, truncated
+		return value.Null, truncated
 	}
-	return roundMoment(r.Truncate(unit), to), nil
+	return value.Time(roundMoment(r.Truncate(unit), to)), nil
 }

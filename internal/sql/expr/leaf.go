@@ -1,13 +1,12 @@
 package expr
 
 import (
-	"reflect"
 	"slices"
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Column is a reference to a column.
@@ -38,25 +37,25 @@ type Column struct {
 	ofAllRows   bool // it is a MIN or a MAX without GROUP BY, and so without a temporary table
 }
 
-func (c *Column) Eval(env *Env) (any, error) { return row.Parsed(env.Ctx, env.Columns[c.ID]) }
-func (c *Column) Type() sql.Type             { return c.T }
-func (c *Column) Nullable() bool             { return c.Null }
-func (c *Column) Children() []Expr           { return nil }
-func (c *Column) WithChildren([]Expr) Expr   { return c }
-func (c *Column) String() string             { return c.Name }
+func (c *Column) Eval(env *Env) (value.Value, error) { return env.Columns[c.ID], nil }
+func (c *Column) Type() sql.Type                     { return c.T }
+func (c *Column) Nullable() bool                     { return c.Null }
+func (c *Column) Children() []Expr                   { return nil }
+func (c *Column) WithChildren([]Expr) Expr           { return c }
+func (c *Column) String() string                     { return c.Name }
 
 // Literal is a constant.
 type Literal struct {
-	Value any
+	Value value.Value
 	T     sql.Type
 }
 
-func (l *Literal) Eval(*Env) (any, error)   { return l.Value, nil }
-func (l *Literal) Type() sql.Type           { return l.T }
-func (l *Literal) Nullable() bool           { return l.Value == nil }
-func (l *Literal) Children() []Expr         { return nil }
-func (l *Literal) WithChildren([]Expr) Expr { return l }
-func (l *Literal) String() string           { return spell(l.Value, l.T) }
+func (l *Literal) Eval(*Env) (value.Value, error) { return l.Value, nil }
+func (l *Literal) Type() sql.Type                 { return l.T }
+func (l *Literal) Nullable() bool                 { return l.Value.IsNull() }
+func (l *Literal) Children() []Expr               { return nil }
+func (l *Literal) WithChildren([]Expr) Expr       { return l }
+func (l *Literal) String() string                 { return spell(l.Value, l.T) }
 
 // Param is a value that is constant during an execution, but may differ in the next: a
 // placeholder, a literal that was lifted out of the text, or a procedure's variable.
@@ -73,7 +72,7 @@ type Param struct {
 
 	// Sample is its value in the execution that the plan is being made for. Estimates
 	// may use it freely. Anything that decides an answer must call Constant.
-	Sample any
+	Sample value.Value
 	// Pinned says that the plan is right only for that value.
 	Pinned bool
 
@@ -82,24 +81,24 @@ type Param struct {
 }
 
 // Admits reports whether the plan is right for a value of the Param's type.
-func (p *Param) Admits(v any) bool {
-	if v == nil && !p.Null || p.Pinned && !reflect.DeepEqual(v, p.Sample) {
+func (p *Param) Admits(v value.Value) bool {
+	if v.IsNull() && !p.Null || p.Pinned && !Identical(v, p.Sample) {
 		return false
 	}
 	return !slices.ContainsFunc(p.within, func(charset sql.CharacterSetID) bool { return !fitsIn(charset, v) })
 }
 
-func (p *Param) Eval(env *Env) (any, error) { return env.Params[p.Index], nil }
-func (p *Param) Type() sql.Type             { return p.T }
-func (p *Param) Nullable() bool             { return p.Null }
-func (p *Param) Children() []Expr           { return nil }
-func (p *Param) WithChildren([]Expr) Expr   { return p }
-func (p *Param) String() string             { return "?" + strconv.Itoa(p.Index+1) }
+func (p *Param) Eval(env *Env) (value.Value, error) { return env.Params[p.Index], nil }
+func (p *Param) Type() sql.Type                     { return p.T }
+func (p *Param) Nullable() bool                     { return p.Null }
+func (p *Param) Children() []Expr                   { return nil }
+func (p *Param) WithChildren([]Expr) Expr           { return p }
+func (p *Param) String() string                     { return "?" + strconv.Itoa(p.Index+1) }
 
 // Constant returns the value of a Literal or a Param. It pins a Param, so that the plan
 // is not used for another value. Call it only while planning, and only where the value
 // decides a type or a meaning, as the digits of ROUND do.
-func Constant(e Expr) (value any, ok bool) {
+func Constant(e Expr) (v value.Value, ok bool) {
 	switch e := e.(type) {
 	case *Literal:
 		return e.Value, true
@@ -107,5 +106,5 @@ func Constant(e Expr) (value any, ok bool) {
 		e.Pinned = true
 		return e.Sample, true
 	}
-	return nil, false
+	return value.Null, false
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"golang.org/x/text/unicode/rangetable"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // letterCase is upper or lower case, as each source of mappings names it.
@@ -27,11 +29,11 @@ func isTurkish(collation sql.CollationID) bool {
 }
 
 // change is UPPER or LOWER. A byte that is no character stays as it is.
-func (to letterCase) change(a *Arguments) any {
+func (to letterCase) change(a *Arguments) value.Value {
 	text, collation := a.Text(0), a.call.collation
 	if a.isBinary() {
-		return text
-	} else if charset := collation.CharacterSet(); !isHeldAsBytes(charset) && a.Env.Rules != OldTableRules && !fitsIn(charset, text) {
+		return value.Text(text)
+	} else if charset := collation.CharacterSet(); !isHeldAsBytes(charset) && a.Env.Rules != OldTableRules && !fitsIn(charset, value.Text(text)) {
 		collation = sql.Collation_utf8mb4_0900_ai_ci // its own knows the cases of its own letters only
 	}
 	mapping, changed := to.mappingOf(collation), make([]byte, 0, len(text))
@@ -44,7 +46,7 @@ func (to letterCase) change(a *Arguments) any {
 		}
 		text = text[size:]
 	}
-	return encodings.BytesToString(changed)
+	return value.Text(encodings.BytesToString(changed))
 }
 
 // mappingOf returns a collation's own mapping. It knows only the letters of its version of Unicode,

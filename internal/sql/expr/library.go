@@ -10,7 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // This file is the one adapter to go-mysql-server's functions. They inspect the Go types of their
@@ -25,17 +27,13 @@ var builtIns = sync.OnceValue(func() map[string]sql.Function {
 })
 
 // instantiate turns a panic into an error, as some of the functions index their arguments unchecked.
-func instantiate(ctx *sql.Context, name string, args []value, use func(sql.Expression) error) (err error) {
+func instantiate(ctx *sql.Context, name string, args []sql.Expression, use func(sql.Expression) error) (err error) {
 	defer func() {
 		if recover() != nil {
 			err = sqlerr.WrongArguments.New("Incorrect arguments to %s", name)
 		}
 	}()
-	literals := make([]sql.Expression, len(args))
-	for i, x := range args {
-		literals[i] = expression.NewLiteral(x.v, x.t)
-	}
-	instance, err := builtIns()[name].NewInstance(ctx, literals)
+	instance, err := builtIns()[name].NewInstance(ctx, args)
 	if err != nil {
 		return err
 	}
@@ -43,15 +41,24 @@ func instantiate(ctx *sql.Context, name string, args []value, use func(sql.Expre
 }
 
 // library returns what one of go-mysql-server's functions makes of some values.
-func (a *Arguments) library(name string, args ...value) (result any) {
-	a.Fail(instantiate(a.Env.Ctx, name, args, func(instance sql.Expression) (err error) {
+func (a *Arguments) library(name string, args ...datum) value.Value {
+	literals := make([]sql.Expression, len(args))
+	for i, x := range args {
+		boxed, err := row.Box(a.Env.Ctx, x.t, x.v)
+		if err != nil {
+			return a.Fail(err)
+		}
+		literals[i] = expression.NewLiteral(boxed, x.t)
+	}
+	var result any
+	a.Fail(instantiate(a.Env.Ctx, name, literals, func(instance sql.Expression) (err error) {
 		result, err = instance.Eval(a.Env.Ctx, nil)
 		if sqlerr.Failed.Is(err) { // it has read nothing but its arguments, so they are to blame
 			return sqlerr.WrongArguments.New("Incorrect arguments to %s: %.200s", name, err)
 		}
 		return err
 	}))
-	return result
+	return row.Unbox(result)
 }
 
 // fromLibrary is a function that go-mysql-server computes. Its arguments are coerced as their letters say.
@@ -61,39 +68,35 @@ func fromLibrary(names, operands string, result Result, traits Traits) *Function
 	if result.settle == nil {
 		result = Result{"its own", func(d *draft) sql.Type { return libraryResultType(d, name) }}
 	}
-	return &Function{names, operands, result, traits | MayBeNull, times(expansion), func(a *Arguments) any {
-		args := make([]value, len(a.values))
+	return &Function{names, operands, result, traits | MayBeNull, times(expansion), func(a *Arguments) value.Value {
+		args := make([]datum, len(a.values))
 		for i := range args {
 			args[i] = a.at(i)
-			if a.values[i] == nil {
+			if a.values[i].IsNull() {
 				continue
 			}
-			if doc, ok := a.values[i].(types.JSONDocument); ok {
-				args[i].v = types.JSONDocument{Val: document.MapScalars(doc.Val, document.Scalar)}
+			if doc, ok := row.DocumentOf(a.values[i]); ok {
+				args[i].v = row.Document(document.MapScalars(doc, document.Scalar))
 			}
 			switch a.call.letters[i] {
 			case 's':
-				args[i] = value{a.Text(i), types.LongText}
+				args[i] = datum{value.Text(a.Text(i)), types.LongText}
 			case 'i':
-				args[i] = value{int64(a.bits(i)), types.Int64}
+				args[i] = datum{value.Int(int64(a.bits(i))), types.Int64}
 			}
 		}
-		v, err := fetch(a.Env, a.library(name, args...))
-		if holds, ok := v.(bool); ok {
-			v = truthOf(holds)
+		v := a.library(name, args...)
+		if v.IsNull() {
+			return value.Null
 		}
-		a.Fail(err)
-		if v == nil {
-			return nil
-		}
-		return value{v, types.Null}.convert(a.Env, a.call.t)
+		return datum{v, types.Null}.convert(a.Env, a.call.t)
 	}}
 }
 
 func libraryResultType(d *draft, name string) (t sql.Type) {
-	args := make([]value, len(d.args))
+	args := make([]sql.Expression, len(d.args))
 	for i, e := range d.args {
-		args[i].t = e.Type()
+		args[i] = expression.NewLiteral(nil, e.Type())
 	}
 	d.err = instantiate(d.b.Ctx, name, args, func(instance sql.Expression) error {
 		t = instance.Type(d.b.Ctx)
@@ -107,7 +110,7 @@ func gtidSubtract() *Function {
 	const maxSetBytes = 16 << 10
 	f := fromLibrary("gtid_subtract", "ss", ReturnsText(unbounded), 0)
 	eval := f.Eval
-	f.Eval = func(a *Arguments) any {
+	f.Eval = func(a *Arguments) value.Value {
 		if max(a.size(0), a.size(1)) > maxSetBytes {
 			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to gtid_subtract: a set may have at most %d bytes", maxSetBytes))
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Like is Operand LIKE Pattern.
@@ -39,28 +40,28 @@ func (b *Builder) Like(operand, pattern, escape Expr) (Expr, error) {
 	return &Like{inCollation(operand, collation), steady(inCollation(pattern, collation)), m}, nil
 }
 
-func (l *Like) Eval(env *Env) (any, error) {
+func (l *Like) Eval(env *Env) (value.Value, error) {
 	v, err := l.Operand.Eval(env)
-	if err != nil || v == nil {
-		return nil, err
+	if err != nil || v.IsNull() {
+		return value.Null, err
 	}
 	wanted, err := evalBeside(env, l.Pattern, v)
-	if err != nil || wanted == nil {
-		return nil, err
+	if err != nil || wanted.IsNull() {
+		return value.Null, err
 	}
 	text, err := fetchString(env, v)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	pattern, err := fetchString(env, wanted)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	} else if l.matcher.collation != sql.Collation_binary && !utf8.ValidString(pattern) {
 		env.warn(mysql.ERInvalidCharacterString, "Invalid %s character string: '%.32X'", l.matcher.collation.CharacterSet().Name(), pattern)
-		return nil, nil
+		return value.Null, nil
 	}
 	matches, err := l.matcher.match(env, text, pattern)
-	return truthOf(matches), err
+	return value.Bool(matches), err
 }
 
 func (l *Like) Type() sql.Type                    { return truthType }
@@ -87,7 +88,7 @@ func (l *Like) Bounds() (low, high Expr, ok bool) {
 	const maxKeyCharacters = 16 << 10
 	t, width := stringType(l.matcher.collation, unbounded), min(widthOf(l.Operand), maxKeyCharacters)
 	bound := func(name string, direction int) Expr {
-		return apply(&Function{Name: name, Eval: func(a *Arguments) any { return l.matcher.bound(a.Text(0), direction, width) }}, t, l.Pattern)
+		return apply(&Function{Name: name, Eval: func(a *Arguments) value.Value { return value.Text(l.matcher.bound(a.Text(0), direction, width)) }}, t, l.Pattern)
 	}
 	return bound("like_low", -1), bound("like_high", 1), true
 }

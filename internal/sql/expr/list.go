@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // hashedItems is the length from which a constant list is worth hashing.
@@ -105,18 +107,15 @@ type hashedList struct {
 	scratch  []byte
 }
 
-func (in *InList) Eval(env *Env) (any, error) {
-	v, err := in.Operand.Eval(env)
-	if err == nil {
-		v, err = fetch(env, v)
-	}
-	if err != nil || v == nil {
-		return nil, err
+func (in *InList) Eval(env *Env) (value.Value, error) {
+	v, err := evalWhole(env, in.Operand)
+	if err != nil || v.IsNull() {
+		return value.Null, err
 	}
 	if len(in.List) >= hashedItems {
 		hashed := State[hashedList](env, in)
 		if err := hashed.fill(env, in); err != nil {
-			return nil, err
+			return value.Null, err
 		} else if hashed.keys != nil {
 			hashed.scratch, err = in.Order.AppendKey(env, hashed.scratch[:0], v)
 			_, found := hashed.keys[string(hashed.scratch)]
@@ -127,21 +126,21 @@ func (in *InList) Eval(env *Env) (any, error) {
 	for _, e := range in.List {
 		item, err := evalBeside(env, e, v)
 		if err != nil {
-			return nil, err
-		} else if item == nil {
+			return value.Null, err
+		} else if item.IsNull() {
 			hasNull = true
 		} else if order, err := in.Order.Compare(env, v, item); err != nil || order == 0 {
-			return truthOf(true), err
+			return value.Bool(true), err
 		}
 	}
 	return membership(false, hasNull), nil
 }
 
-func membership(found, hasNull bool) any {
+func membership(found, hasNull bool) value.Value {
 	if !found && hasNull {
-		return nil
+		return value.Null
 	}
-	return truthOf(found)
+	return value.Bool(found)
 }
 
 // fill hashes the list the first time, unless its items vary or their keys are too large to keep.
@@ -164,7 +163,7 @@ func (h *hashedList) fill(env *Env, in *InList) error {
 		if err != nil || bytes > mostBytes {
 			return err
 		}
-		keys[string(h.scratch)], h.hasNull = struct{}{}, h.hasNull || item == nil
+		keys[string(h.scratch)], h.hasNull = struct{}{}, h.hasNull || item.IsNull()
 	}
 	h.keys = keys
 	env.waitingBytes += int64(bytes)
@@ -204,20 +203,20 @@ func (b *Builder) Between(operand, low, high Expr) (Expr, error) {
 	return &Between{operands[0], steady(operands[1]), steady(operands[2]), order}, nil
 }
 
-func (b *Between) Eval(env *Env) (any, error) {
+func (b *Between) Eval(env *Env) (value.Value, error) {
 	v, err := b.Operand.Eval(env)
-	if err != nil || v == nil {
-		return nil, err
+	if err != nil || v.IsNull() {
+		return value.Null, err
 	}
-	var result any = truthOf(true)
+	result := value.Bool(true)
 	for i, e := range [...]Expr{b.Low, b.High} {
 		bound, err := evalBeside(env, e, v)
 		if err != nil {
-			return nil, err
-		} else if bound == nil {
-			result = nil
+			return value.Null, err
+		} else if bound.IsNull() {
+			result = value.Null
 		} else if order, err := b.Order.Compare(env, v, bound); err != nil || i == 0 && order < 0 || i == 1 && order > 0 {
-			return truthOf(false), err
+			return value.Bool(false), err
 		}
 	}
 	return result, nil

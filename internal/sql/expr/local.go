@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -53,7 +54,7 @@ func mayEndInOffset(e Expr) bool {
 		return false
 	}
 	l, isLiteral := e.(*Literal)
-	return !isLiteral || endsInOffset.MatchString(value{l.Value, l.T}.text())
+	return !isLiteral || endsInOffset.MatchString(datum{l.Value, l.T}.text())
 }
 
 var offsetInLayout = regexp.MustCompile(`Z|[-+][%\w]*(:|%[Tr])`)
@@ -68,7 +69,7 @@ func lacksOffset(e Expr) bool {
 		last, isLiteral := c.args[len(c.args)-1].(*Literal)
 		switch name := c.name(); {
 		case isLiteral && name == "date_format":
-			return !offsetInLayout.MatchString(value{last.Value, last.T}.text())
+			return !offsetInLayout.MatchString(datum{last.Value, last.T}.text())
 		case isLiteral && (name == "left" || name == "substring" && len(c.args) == 3):
 			length, isInteger := toInteger(last.Value)
 			return isInteger && length.abs < uint64(shortest)
@@ -81,7 +82,7 @@ func lacksColonAndZ(e Expr) bool {
 	if k := kindOf(e.Type()); k.isNumber() && k != kindBit || k == kindDate {
 		return true
 	} else if l, isLiteral := e.(*Literal); isLiteral {
-		return !strings.ContainsAny(value{l.Value, l.T}.text(), ":Z")
+		return !strings.ContainsAny(datum{l.Value, l.T}.text(), ":Z")
 	}
 	c, isCall := e.(*call)
 	return isCall && slices.Contains([]string{"concat", "concat_ws", "lpad"}, c.name()) &&
@@ -269,13 +270,13 @@ func CorrectedFrom(before, e Expr) bool {
 	} else if isCall && !passesOn && (was != is || before.(*call).collation != c.collation) {
 		return true
 	} else if l, isLiteral := e.(*Literal); isLiteral { // COLLATION and the like leave only their answer
-		return !reflect.DeepEqual(before.(*Literal).Value, l.Value)
+		return !Identical(before.(*Literal).Value, l.Value)
 	}
 	return !slices.EqualFunc(before.Children(), e.Children(), func(before, e Expr) bool { return !CorrectedFrom(before, e) })
 }
 
 // mayExceedItsCharacterSet reports whether e is text that may hold a character that its set lacks, or bytes that are no character.
-// The bytes of such text used to have a question mark there in utf8mb3, and in the other sets could lack what followed: see value.raw.
+// The bytes of such text used to have a question mark there in utf8mb3, and in the other sets could lack what followed: see datum.raw.
 func mayExceedItsCharacterSet(e Expr) bool {
 	charset := collationOf(e.Type()).CharacterSet()
 	return isTextIn(charset, e) && charset != sql.CharacterSet_utf8mb4 && charset.Encoder() != nil && mayHoldMoreThan(charset, e)
@@ -297,19 +298,16 @@ func MayMixNarrowText(e Expr) bool {
 // Recheck is for an expression with OldTableRules that MayMixNarrowText. The table must go on computing
 // what it always has, so that value stands, but it is a bad one if a query would compute another.
 func Recheck(env *Env, e Expr) {
-	var values [2]any
+	var values [2]value.Value
 	for i, rules := range [...]Rules{OldTableRules, QueryRules} {
 		quiet := env.Quiet()
 		quiet.ForIndex, quiet.InUTC, quiet.Rules = env.ForIndex, env.InUTC, rules
-		v, err := e.Eval(quiet)
-		if err == nil {
-			values[i], err = fetch(quiet, v)
-		}
-		if err != nil { // a lost character has been warned of
+		var err error
+		if values[i], err = evalWhole(quiet, e); err != nil { // a lost character has been warned of
 			return
 		}
 	}
-	if !reflect.DeepEqual(values[0], values[1]) {
+	if !Identical(values[0], values[1]) {
 		env.warn(errMixedCollations.Number, "Illegal mix of collations: text in '%.200s' has a character that its set lacks; use CONVERT(... USING utf8mb4)", e)
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // order returns that of the call's strings.
@@ -52,22 +54,22 @@ func (a *Arguments) beginsWith(text, part string) bool {
 	return endsWhole && a.order().diverge(first, wanted) == 0 && a.areAlike(text[:len(part)], part)
 }
 
-func locate(a *Arguments, text, part string, position int) any {
+func locate(a *Arguments, text, part string, position int) value.Value {
 	if position < 1 || position > a.length(text)+1 {
-		return int64(0)
+		return value.Int(0)
 	}
 	text = text[offsetOf(text, position-1, a.isBinary()):]
 	for work := 0; ; position++ {
 		if a.beginsWith(text, part) {
-			return int64(position)
+			return value.Int(int64(position))
 		} else if text == "" {
-			return int64(0)
+			return value.Int(0)
 		}
 		text = text[offsetOf(text, 1, a.isBinary()):]
 		work += len(part)
 		if work > 1<<20 {
 			if !a.proceeds() {
-				return nil
+				return value.Null
 			}
 			work = 0
 		}
@@ -83,36 +85,36 @@ func settleFindInSet(d *draft) sql.Type {
 	return compared.settle(d)
 }
 
-var findMember = &Function{Name: "find_in_set member", Eval: func(a *Arguments) any {
+var findMember = &Function{Name: "find_in_set member", Eval: func(a *Arguments) value.Value {
 	i := slices.IndexFunc(a.at(1).t.(sql.SetType).Values(), func(member string) bool { return a.areAlike(member, a.Text(0)) })
 	if i < 0 || a.bits(1)>>i&1 == 0 {
-		return int64(0)
+		return value.Int(0)
 	}
-	return int64(i + 1)
+	return value.Int(int64(i + 1))
 }}
 
-func findInSet(a *Arguments) any {
+func findInSet(a *Arguments) value.Value {
 	wanted, list, position := a.Text(0), a.Text(1), 0
 	for member := range strings.SplitSeq(list, ",") {
 		position++
 		if list != "" && a.areAlike(member, wanted) {
-			return int64(position)
+			return value.Int(int64(position))
 		}
 	}
-	return int64(0)
+	return value.Int(0)
 }
 
-func field(a *Arguments) any {
+func field(a *Arguments) value.Value {
 	equal := func(i int) bool { return a.Float(0) == a.Float(i) }
 	if every(a.call.args, kind.isExact) {
-		equal = func(i int) bool { return a.decimal(0).Cmp(a.decimal(i)) == 0 }
+		equal = func(i int) bool { return compareExact(a.exact(0), a.exact(i)) == 0 }
 	} else if !some(a.call.args, kind.isNumber) {
 		equal = func(i int) bool { return a.order().compare(a.Text(0), a.Text(i)) == 0 }
 	}
-	for i := 1; i < len(a.values) && a.values[0] != nil; i++ {
-		if a.values[i] != nil && equal(i) {
-			return int64(i)
+	for i := 1; i < len(a.values) && !a.values[0].IsNull(); i++ {
+		if !a.values[i].IsNull() && equal(i) {
+			return value.Int(int64(i))
 		}
 	}
-	return int64(0)
+	return value.Int(0)
 }

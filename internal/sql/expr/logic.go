@@ -5,6 +5,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // truthType is the type of a condition: an expression whose values are 0, 1 and NULL.
@@ -12,18 +14,12 @@ var truthType sql.Type = types.Int64
 
 // True and False are the literals TRUE and FALSE.
 var (
-	True  = &Literal{Value: int64(1), T: truthType}
-	False = &Literal{Value: int64(0), T: truthType}
+	True  = &Literal{Value: value.Int(1), T: truthType}
+	False = &Literal{Value: value.Int(0), T: truthType}
 )
 
-func truthOf(holds bool) int64 {
-	if holds {
-		return 1
-	}
-	return 0
-}
-
-func isTrue(v any) bool {
+// IsTrue reads the value of a condition.
+func IsTrue(v value.Value) bool {
 	n, _ := toInteger(v)
 	return n.abs != 0
 }
@@ -59,7 +55,7 @@ func Condition(e Expr) (Expr, error) {
 		truth.Truth = true
 		return &truth, nil
 	} else if k == kindJSON {
-		return &Comparison{NotEqual, e, steady(asMember(&Literal{int64(0), types.Int64})), documentOrder{}}, nil
+		return &Comparison{NotEqual, e, steady(asMember(&Literal{value.Int(0), types.Int64})), documentOrder{}}, nil
 	} else if !k.isNumber() {
 		e = numeric(e)
 	}
@@ -72,7 +68,7 @@ func Holds(env *Env, condition Expr) (bool, error) {
 		return true, nil
 	}
 	v, err := condition.Eval(env)
-	return err == nil && isTrue(v), err
+	return err == nil && IsTrue(v), err
 }
 
 // And, Or and Not take conditions.
@@ -126,16 +122,16 @@ func Negate(condition Expr) Expr {
 }
 
 // evalJunction stops at the first operand that has the decisive value.
-func evalJunction(env *Env, operands []Expr, decisive bool) (any, error) {
-	var result any = truthOf(!decisive)
+func evalJunction(env *Env, operands []Expr, decisive bool) (value.Value, error) {
+	result := value.Bool(!decisive)
 	for _, e := range operands {
 		v, err := e.Eval(env)
 		if err != nil {
-			return nil, err
-		} else if v == nil {
-			result = nil
-		} else if isTrue(v) == decisive {
-			return truthOf(decisive), nil
+			return value.Null, err
+		} else if v.IsNull() {
+			result = value.Null
+		} else if IsTrue(v) == decisive {
+			return value.Bool(decisive), nil
 		}
 	}
 	return result, nil
@@ -143,26 +139,26 @@ func evalJunction(env *Env, operands []Expr, decisive bool) (any, error) {
 
 func anyNullable(all []Expr) bool { return slices.ContainsFunc(all, Expr.Nullable) }
 
-func (a *And) Eval(env *Env) (any, error)        { return evalJunction(env, a.Operands, false) }
-func (a *And) Type() sql.Type                    { return truthType }
-func (a *And) Nullable() bool                    { return anyNullable(a.Operands) }
-func (a *And) Children() []Expr                  { return a.Operands }
-func (a *And) WithChildren(children []Expr) Expr { return &And{children} }
-func (a *And) String() string                    { return "(" + spellAll(a.Operands, " and ") + ")" }
+func (a *And) Eval(env *Env) (value.Value, error) { return evalJunction(env, a.Operands, false) }
+func (a *And) Type() sql.Type                     { return truthType }
+func (a *And) Nullable() bool                     { return anyNullable(a.Operands) }
+func (a *And) Children() []Expr                   { return a.Operands }
+func (a *And) WithChildren(children []Expr) Expr  { return &And{children} }
+func (a *And) String() string                     { return "(" + spellAll(a.Operands, " and ") + ")" }
 
-func (o *Or) Eval(env *Env) (any, error)        { return evalJunction(env, o.Operands, true) }
-func (o *Or) Type() sql.Type                    { return truthType }
-func (o *Or) Nullable() bool                    { return anyNullable(o.Operands) }
-func (o *Or) Children() []Expr                  { return o.Operands }
-func (o *Or) WithChildren(children []Expr) Expr { return &Or{children} }
-func (o *Or) String() string                    { return "(" + spellAll(o.Operands, " or ") + ")" }
+func (o *Or) Eval(env *Env) (value.Value, error) { return evalJunction(env, o.Operands, true) }
+func (o *Or) Type() sql.Type                     { return truthType }
+func (o *Or) Nullable() bool                     { return anyNullable(o.Operands) }
+func (o *Or) Children() []Expr                   { return o.Operands }
+func (o *Or) WithChildren(children []Expr) Expr  { return &Or{children} }
+func (o *Or) String() string                     { return "(" + spellAll(o.Operands, " or ") + ")" }
 
-func (n *Not) Eval(env *Env) (any, error) {
+func (n *Not) Eval(env *Env) (value.Value, error) {
 	v, err := n.Operand.Eval(env)
-	if err != nil || v == nil {
-		return nil, err
+	if err != nil || v.IsNull() {
+		return value.Null, err
 	}
-	return truthOf(!isTrue(v)), nil
+	return value.Bool(!IsTrue(v)), nil
 }
 
 func (n *Not) Type() sql.Type                    { return truthType }
@@ -174,9 +170,9 @@ func (n *Not) String() string                    { return "(not " + n.Operand.St
 // IsNull is Operand IS NULL. IS NOT NULL, NOT IN, NOT BETWEEN and NOT LIKE are under a Not.
 type IsNull struct{ Operand Expr }
 
-func (n *IsNull) Eval(env *Env) (any, error) {
+func (n *IsNull) Eval(env *Env) (value.Value, error) {
 	v, err := n.Operand.Eval(env)
-	return truthOf(v == nil), err
+	return value.Bool(v.IsNull()), err
 }
 
 func (n *IsNull) Type() sql.Type                    { return truthType }

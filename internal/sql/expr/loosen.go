@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Loosened is for a condition that compares a text column more strictly than its collation does, as name = BINARY 'a'
@@ -28,7 +30,7 @@ func Loosened(condition Expr) Expr {
 	}
 	// Bytes that are not UTF-8 equal no value of the column, and in a pattern they end the part that is known.
 	asText := func(e Expr, change func(string) string) Expr {
-		return apply(&Function{Name: "as_text", Eval: func(a *Arguments) any { return change(strings.ToValidUTF8(a.Text(0), "%")) }}, stringType(own, unbounded), e)
+		return apply(&Function{Name: "as_text", Eval: func(a *Arguments) value.Value { return value.Text(change(strings.ToValidUTF8(a.Text(0), "%"))) }}, stringType(own, unbounded), e)
 	}
 	unchanged := func(text string) string { return text }
 	order := stringOrderOf(own)

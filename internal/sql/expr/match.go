@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/fulltext"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Corpus is the documents of one FULLTEXT index. Corpora are compared with ==.
@@ -46,30 +47,30 @@ func ParseSearch(env *Env, s *fulltext.Splitter, against Expr, mode fulltext.Mod
 
 func evalText(env *Env, e Expr) (string, error) {
 	v, err := e.Eval(env)
-	if err != nil || v == nil {
+	if err != nil || v.IsNull() {
 		return "", err
 	}
 	return fetchString(env, v)
 }
 
-func (m *Match) Eval(env *Env) (_ any, err error) {
+func (m *Match) Eval(env *Env) (_ value.Value, err error) {
 	kept := State[matching](env, m)
 	if err := m.read(env, kept); err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	matches := kept.evidence.Matches()
 	if m.Truth {
-		return truthOf(matches), nil
+		return value.Bool(matches), nil
 	} else if !matches {
-		return float64(0), nil
+		return value.Float(0), nil
 	}
 	if kept.weights == nil {
 		if kept.weights, err = m.Corpus.Weights(env, kept.query); err != nil {
-			return nil, err
+			return value.Null, err
 		}
 	}
 	relevance, _ := kept.evidence.Relevance(kept.weights)
-	return float64(relevance), nil
+	return value.Float(float64(relevance)), nil
 }
 
 func (m *Match) read(env *Env, kept *matching) error {

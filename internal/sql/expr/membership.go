@@ -5,18 +5,20 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
-var memberOf = &Function{Name: "member_of", Operands: "xj", Result: toInt64, Traits: truthValued, Eval: func(a *Arguments) any {
-	return truthOf(document.Overlaps([]any{a.member(0)}, a.document(1)))
+var memberOf = &Function{Name: "member_of", Operands: "xj", Result: toInt64, Traits: truthValued, Eval: func(a *Arguments) value.Value {
+	return value.Bool(document.Overlaps([]any{a.member(0)}, a.document(1)))
 }}
 
 // MemberOf returns value MEMBER OF (array). A value that is a string is not parsed.
-func (b *Builder) MemberOf(value, array Expr) (Expr, error) {
-	return b.build(memberOf, ConditionAsBoolean(value), array)
+func (b *Builder) MemberOf(member, array Expr) (Expr, error) {
+	return b.build(memberOf, ConditionAsBoolean(member), array)
 }
 
-var toArrayOfOne = &Function{Name: "json_array", Eval: func(a *Arguments) any { return types.JSONDocument{Val: []any{a.member(0)}} }}
+var toArrayOfOne = &Function{Name: "json_array", Eval: func(a *Arguments) value.Value { return row.Document([]any{a.member(0)}) }}
 
 // Membership is what a condition says of an array that has only scalars. A scalar counts as an array of one.
 type Membership struct {
@@ -45,16 +47,16 @@ func Memberships(condition Expr) []Membership {
 	return nil
 }
 
-var toParsed = &Function{Name: "cast_as_json", Eval: func(a *Arguments) any { return types.JSONDocument{Val: a.document(0)} }}
+var toParsed = &Function{Name: "cast_as_json", Eval: func(a *Arguments) value.Value { return row.Document(a.document(0)) }}
 
 // Elements returns those of a value of type JSON, which is not NULL. Anything but an array is its own only element.
-func Elements(env *Env, v any) ([]any, error) {
-	v, err := fetch(env, v)
-	doc, _ := v.(types.JSONDocument)
-	if array, ok := doc.Val.([]any); ok {
+func Elements(env *Env, v value.Value) ([]any, error) {
+	v, err := fetchDocument(env, v)
+	doc, _ := row.DocumentOf(v)
+	if array, ok := doc.([]any); ok {
 		return array, err
 	}
-	return []any{doc.Val}, err
+	return []any{doc}, err
 }
 
 // CastElement returns the number or the text that an element is in a type, or nil if it is no scalar.
@@ -65,10 +67,10 @@ func CastElement(env *Env, element any, to sql.Type) any {
 		return nil
 	}
 	v, _ := StoreScalar(env, document.Scalar(element), to)
-	if v == nil {
+	if v.IsNull() {
 		return nil
 	} else if kindOf(to).isNumber() {
-		return value{v, to}.member()
+		return datum{v, to}.member()
 	}
-	return value{v, to}.text()
+	return datum{v, to}.text()
 }

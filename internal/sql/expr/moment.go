@@ -12,9 +12,11 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/partial"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -60,7 +62,7 @@ func (d incompleteDate) part(name string) int {
 
 // incompleteDate reads an argument, if it is such a date.
 func (a *Arguments) incompleteDate(i int) (incompleteDate, bool) {
-	if kindOf(a.at(i).t).isTemporal() && !partial.Is(a.values[i]) {
+	if kindOf(a.at(i).t).isTemporal() && !isPartial(a.values[i]) {
 		return incompleteDate{}, false
 	}
 	r := a.at(i).moment(a.Env)
@@ -77,9 +79,9 @@ const leastDateNumber = 101
 
 // partialDate returns the value that stands for x, if its reading is an incomplete date that MySQL would keep and that Varve can.
 // A table's own expressions make none of text or of a number, since they must go on computing what they always have.
-func (x value) partialDate(env *Env, r reading) (time.Time, bool) {
+func (x datum) partialDate(env *Env, r reading) (time.Time, bool) {
 	d := r.incomplete
-	if t, isDate := x.v.(time.Time); isDate || d == nil || d.clock != 0 || r.trailing || r.offset {
+	if t, isDate := asTime(x.v); isDate || d == nil || d.clock != 0 || r.trailing || r.offset {
 		return t, isDate && d != nil
 	} else if env == nil || env.Rules != QueryRules || env.refusesPartialDate() || kindOf(x.t).isNumber() && x.float(nil) < leastDateNumber {
 		return time.Time{}, false
@@ -88,8 +90,8 @@ func (x value) partialDate(env *Env, r reading) (time.Time, bool) {
 }
 
 // asPartialDate is partialDate for a value that has not been read. It reads it only if the sql_mode allows such dates.
-func (x value) asPartialDate(env *Env) (time.Time, bool) {
-	if t, isDate := x.v.(time.Time); isDate {
+func (x datum) asPartialDate(env *Env) (time.Time, bool) {
+	if t, isDate := asTime(x.v); isDate {
 		return t, partial.Rank(t) > 0
 	} else if env == nil || env.Rules != QueryRules || env.refusesPartialDate() {
 		return time.Time{}, false
@@ -113,10 +115,10 @@ func clockOf(t time.Time) time.Duration {
 func (env *Env) now() time.Time { return zone.Of(env.Ctx).Clock(env.Ctx.QueryTime()) }
 
 // spelled returns the text of a value, without an exponent if it is a number.
-func (x value) spelled() (text string) {
-	if doc, ok := x.v.(types.JSONDocument); ok {
-		if inner, ok := document.Scalar(doc.Val).(string); ok {
-			x.v = inner
+func (x datum) spelled() (text string) {
+	if doc, ok := row.DocumentOf(x.v); ok {
+		if inner, ok := document.Scalar(doc).(string); ok {
+			x.v = value.Text(inner)
 		}
 	}
 	if kindOf(x.t).isNumber() {
@@ -127,20 +129,21 @@ func (x value) spelled() (text string) {
 	return text[:min(len(text), maxTimeText)]
 }
 
-func (x value) moment(env *Env) reading {
-	switch v := x.v.(type) {
-	case time.Time:
+func (x datum) moment(env *Env) reading {
+	switch x.v.Form() {
+	case value.FormDatetime:
+		v := x.v.Time()
 		if partial.Rank(v) > 0 {
 			year, month, day := partial.Parts(v)
 			return reading{timed: kindOf(x.t) != kindDate, zeroPart: true, incomplete: &incompleteDate{year, month, day, 0}}
 		}
 		return reading{Time: v, ok: true, timed: kindOf(x.t) != kindDate}
-	case types.Timespan:
+	case value.FormDuration:
 		if env.ForIndex {
 			env.refusal = ErrReadsToday
 		}
 		env.ReadLocally = true
-		return reading{Time: env.now().Truncate(day).Add(v.AsTimeDuration()), ok: true, timed: true}
+		return reading{Time: env.now().Truncate(day).Add(spanIn(x.v)), ok: true, timed: true}
 	}
 	text := x.spelled()
 	if x.isNumberInDocument() && env.Rules != OldTableRules { // an old table may have kept such a date
@@ -241,14 +244,14 @@ func (env *Env) takeRefusal() error {
 	return err
 }
 
-func (x value) warnOfDate(env *Env) {
+func (x datum) warnOfDate(env *Env) {
 	env.warn(sqlerr.WrongValue.Number, "Incorrect datetime value: '%.128s'", x.text())
 }
 
 // anyDate is moment, with a warning if the value is no date.
-func (x value) anyDate(env *Env) (time.Time, bool) {
+func (x datum) anyDate(env *Env) (time.Time, bool) {
 	r := x.moment(env)
-	if !r.ok && partial.Is(x.v) { // which MySQL takes for NULL, wherever it needs a day of the calendar
+	if !r.ok && isPartial(x.v) { // which MySQL takes for NULL, wherever it needs a day of the calendar
 		return r.Time, false
 	} else if !r.ok {
 		env.refuseIfKept(r, x.text())
@@ -260,7 +263,7 @@ func (x value) anyDate(env *Env) (time.Time, bool) {
 }
 
 // permittedDate is anyDate, but makes no zero date of text or a number if the sql_mode refuses those. What a table keeps must not depend on the mode.
-func (x value) permittedDate(env *Env) (time.Time, bool) {
+func (x datum) permittedDate(env *Env) (time.Time, bool) {
 	t, ok := x.anyDate(env)
 	if ok && isZeroDate(t) && !kindOf(x.t).isTemporal() && env != nil && env.Rules == QueryRules && env.refusesZeroDate() {
 		x.warnOfDate(env)
@@ -274,7 +277,7 @@ func (env *Env) refusesZeroDate() bool {
 }
 
 // date is anyDate, but does not take the zero date for one.
-func (x value) date(env *Env) (time.Time, bool) {
+func (x datum) date(env *Env) (time.Time, bool) {
 	t, ok := x.anyDate(env)
 	if ok && isZeroDate(t) {
 		x.warnOfDate(env)
@@ -285,7 +288,7 @@ func (x value) date(env *Env) (time.Time, bool) {
 
 // hasDate reports whether a value that may be a TIME is a date instead. Text is one only if
 // it is long enough to have both a date and a time.
-func (x value) hasDate(env *Env) bool {
+func (x datum) hasDate(env *Env) bool {
 	if k := kindOf(x.t); k.isTemporal() {
 		return k.hasDate()
 	}
@@ -301,9 +304,9 @@ func (x value) hasDate(env *Env) bool {
 }
 
 // anySpan reads a value as a TIME, which may be out of range.
-func (x value) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
-	if v, isSpan := x.v.(types.Timespan); isSpan {
-		return v.AsTimeDuration(), true, false
+func (x datum) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
+	if x.v.Form() == value.FormDuration {
+		return spanIn(x.v), true, false
 	} else if kindOf(x.t) == kindJSON && env.Rules != OldTableRules && !strings.Contains(x.spelled(), ":") {
 		return 0, false, false
 	}
@@ -323,7 +326,7 @@ func (x value) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
 var beyondMicroseconds = regexp.MustCompile(`^([^.]*\.\d{6})(\d+)`)
 
 // inMicroseconds cuts a text's fraction to six digits. It returns what rounding would add, by the first of the others and by the last.
-func (x value) inMicroseconds() (_ value, first, last time.Duration) {
+func (x datum) inMicroseconds() (_ datum, first, last time.Duration) {
 	if kindOf(x.t) != kindText {
 		return x, 0, 0
 	}
@@ -332,16 +335,15 @@ func (x value) inMicroseconds() (_ value, first, last time.Duration) {
 	if m == nil {
 		return x, 0, 0
 	}
-	return value{m[1] + text[len(m[0]):], types.LongText}, fractionOf("000000" + m[2]), fractionOf("000000" + m[2][len(m[2])-1:])
+	return datum{value.Text(m[1] + text[len(m[0]):]), types.LongText}, fractionOf("000000" + m[2]), fractionOf("000000" + m[2][len(m[2])-1:])
 }
 
 // isNumberInDocument finds a number that, unlike others, is no date.
-func (x value) isNumberInDocument() bool {
+func (x datum) isNumberInDocument() bool {
 	if kindOf(x.t) != kindJSON {
 		return false
 	}
-	_, isText := x.number().(string)
-	return !isText
+	return x.number().Form() != value.FormBytes
 }
 
 // forTime takes an operand that is read as a date or a TIME. MySQL reads the text of a COALESCE or a NULLIF of documents, and so takes its number for one.
@@ -364,12 +366,12 @@ func givesTextForTime(e Expr) bool {
 	return false
 }
 
-var documentsText = &Function{Name: "documents_text", Eval: func(a *Arguments) any { return a.at(0).spelled() }}
+var documentsText = &Function{Name: "documents_text", Eval: func(a *Arguments) value.Value { return value.Text(a.at(0).spelled()) }}
 
 // span is anySpan, with a warning and the nearest TIME if the value is not quite one.
-func (x value) span(env *Env) (time.Duration, bool) {
-	if n, isUnsigned := x.v.(uint64); isUnsigned && kindOf(x.t) == kindUnsigned { // whose sign MySQL overlooks here
-		x = value{int64(n), types.Int64}
+func (x datum) span(env *Env) (time.Duration, bool) {
+	if x.v.Form() == value.FormUint && kindOf(x.t) == kindUnsigned { // whose sign MySQL overlooks here
+		x = datum{value.Int(int64(x.v.Uint())), types.Int64}
 	}
 	span, ok, trailing := x.anySpan(env)
 	if !ok || trailing || span.Abs() > timespan.Max {
@@ -380,7 +382,7 @@ func (x value) span(env *Env) (time.Duration, bool) {
 
 func clampSpan(span time.Duration) time.Duration { return max(min(span, timespan.Max), -timespan.Max) }
 
-func spanValue(span time.Duration) any { return types.Timespan(span.Microseconds()) }
+func spanValue(span time.Duration) value.Value { return value.Duration(span.Microseconds()) }
 
 // parseSpan returns the nearest below, and false, if there are over 59 minutes or seconds.
 func parseSpan(text string) (span time.Duration, ok, trailing bool) {
@@ -411,7 +413,7 @@ func parseSpan(text string) (span time.Duration, ok, trailing bool) {
 
 // CheckLiteral refuses a literal such as DATE '2021-02-29'. Its kind is DATE, TIME or DATETIME.
 func CheckLiteral(ctx *sql.Context, kind, text string) error {
-	trimmed := value{text, types.LongText}.spelled()
+	trimmed := datum{value.Text(text), types.LongText}.spelled()
 	r := parseMoment(trimmed, nil)
 	ok := (r.ok || r.zeroPart && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoZeroInDate)) && !r.trailing && r.timed == (kind == "DATETIME")
 	if kind == "TIME" {

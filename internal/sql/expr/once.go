@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // once evaluates its operand at most once in an execution.
@@ -39,11 +41,11 @@ func isLeaf(e Expr) bool {
 }
 
 type remembered struct {
-	v     any
+	v     value.Value
 	known bool
 }
 
-func (o *once) Eval(env *Env) (any, error) {
+func (o *once) Eval(env *Env) (value.Value, error) {
 	kept := State[remembered](env, o)
 	if !kept.known {
 		v, err := evalForAllRows(env, o.operand)
@@ -51,7 +53,7 @@ func (o *once) Eval(env *Env) (any, error) {
 			_, err = env.keep(v)
 		}
 		if err != nil {
-			return nil, err
+			return value.Null, err
 		}
 		*kept = remembered{v, true}
 	}
@@ -97,15 +99,15 @@ func share(operand Expr, build func(operand Expr) (Expr, error)) (Expr, error) {
 	return &shared{operand, body, mention}, nil
 }
 
-func (s *shared) Eval(env *Env) (any, error) {
+func (s *shared) Eval(env *Env) (value.Value, error) {
 	v, err := s.operand.Eval(env)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
-	current := State[any](env, s.mention)
+	current := State[value.Value](env, s.mention)
 	*current = v
 	result, err := evalBeside(env, s.body, v)
-	*current = nil
+	*current = value.Null
 	return result, err
 }
 
@@ -118,13 +120,13 @@ func (s *shared) WithChildren(children []Expr) Expr {
 func (s *shared) String() string             { return fmt.Sprintf("(%s where it = %s)", s.body, s.operand) }
 func (s *shared) coercibility() coercibility { return levelOf(s.body) }
 
-func (p *placeholder) Eval(env *Env) (any, error) { return *State[any](env, p), nil }
-func (p *placeholder) Type() sql.Type             { return p.t }
-func (p *placeholder) Nullable() bool             { return true }
-func (p *placeholder) Children() []Expr           { return nil }
-func (p *placeholder) WithChildren([]Expr) Expr   { return p }
-func (p *placeholder) String() string             { return "it" }
-func (p *placeholder) coercibility() coercibility { return p.level }
+func (p *placeholder) Eval(env *Env) (value.Value, error) { return *State[value.Value](env, p), nil }
+func (p *placeholder) Type() sql.Type                     { return p.t }
+func (p *placeholder) Nullable() bool                     { return true }
+func (p *placeholder) Children() []Expr                   { return nil }
+func (p *placeholder) WithChildren([]Expr) Expr           { return p }
+func (p *placeholder) String() string                     { return "it" }
+func (p *placeholder) coercibility() coercibility         { return p.level }
 
 // Volatile keeps a planner from evaluating a part of the body by itself, as if it were a constant.
 func (p *placeholder) Volatile() bool { return true }

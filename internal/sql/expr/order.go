@@ -5,7 +5,6 @@ import (
 	"math"
 	"strings"
 	"sync"
-	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -13,9 +12,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
-	"github.com/varvedb/varve/internal/sql/partial"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
+	"github.com/varvedb/varve/internal/sql/value/keypart"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -24,8 +25,8 @@ import (
 // so the keys of several values can be joined, and inverted for a descending order.
 type Order interface {
 	// Compare takes no NULL.
-	Compare(env *Env, a, b any) (int, error)
-	AppendKey(env *Env, dst []byte, v any) ([]byte, error)
+	Compare(env *Env, a, b value.Value) (int, error)
+	AppendKey(env *Env, dst []byte, v value.Value) ([]byte, error)
 }
 
 // OrderOf returns the order in which ORDER BY, GROUP BY and DISTINCT see values of a type.
@@ -48,17 +49,14 @@ func OrderOf(t sql.Type) Order {
 	return integerOrder{}
 }
 
-// plainKeys encodes whatever is not a string. It goes by the Go type of the value.
-var plainKeys, _ = sortkey.For(types.Int64)
-
-func errMisordered(order Order, values ...any) error {
-	return sqlerr.Internal.New("%T cannot compare %#.40v", order, values)
+func errMisordered(order Order, a, b value.Value) error {
+	return sqlerr.Internal.New("%T cannot compare values of the forms %s and %s", order, a.Form(), b.Form())
 }
 
-// integerOrder takes integers of any width and sign.
+// integerOrder takes integers of either sign.
 type integerOrder struct{}
 
-func (o integerOrder) Compare(_ *Env, a, b any) (int, error) {
+func (o integerOrder) Compare(_ *Env, a, b value.Value) (int, error) {
 	x, isX := toInteger(a)
 	y, isY := toInteger(b)
 	if !isX || !isY {
@@ -67,62 +65,65 @@ func (o integerOrder) Compare(_ *Env, a, b any) (int, error) {
 	return x.compare(y), nil
 }
 
-func (o integerOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
-	if n, ok := toInteger(v); ok && !n.negative {
-		return sortkey.AppendUint(dst, n.abs), nil
-	} else if ok {
-		v = int64(n.bits())
-	} else if v != nil {
-		return nil, errMisordered(o, v)
+func (o integerOrder) AppendKey(_ *Env, dst []byte, v value.Value) ([]byte, error) {
+	switch v.Form() {
+	case value.FormInt:
+		return keypart.AppendInt(dst, v.Int()), nil
+	case value.FormUint:
+		return keypart.AppendUint(dst, v.Uint()), nil
+	case value.FormNull:
+		return append(dst, keypart.Null), nil
 	}
-	return plainKeys.Append(env.Ctx, dst, v, 0)
+	return nil, errMisordered(o, v, v)
 }
 
 // decimalOrder takes integers too.
 type decimalOrder struct{}
 
-func (decimalOrder) Compare(env *Env, a, b any) (int, error) {
-	if x, ok := toInteger(a); ok {
-		if y, ok := toInteger(b); ok {
-			return x.compare(y), nil
-		}
+func (decimalOrder) Compare(env *Env, a, b value.Value) (int, error) {
+	if max(a.Form(), b.Form()) > value.FormDecimal {
+		a, b = bare(a).exact(env), bare(b).exact(env)
 	}
-	return value{a, types.Null}.decimal(env).Cmp(value{b, types.Null}.decimal(env)), nil
+	return compareExact(a, b), nil
 }
 
-func (decimalOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
-	if v != nil {
-		v = value{v, types.Null}.decimal(env)
+var decimalKeys = &value.Type{Kind: value.KindDecimal}
+
+func (decimalOrder) AppendKey(env *Env, dst []byte, v value.Value) ([]byte, error) {
+	if !v.IsNull() {
+		v = bare(v).exact(env)
 	}
-	return plainKeys.Append(env.Ctx, dst, v, 0)
+	return value.AppendKey(dst, decimalKeys, v, 0), nil
 }
 
 type floatOrder struct{}
 
-func (floatOrder) Compare(env *Env, a, b any) (int, error) {
-	return cmp.Compare(value{a, types.Null}.float(env), value{b, types.Null}.float(env)), nil
+func (floatOrder) Compare(env *Env, a, b value.Value) (int, error) {
+	return cmp.Compare(datum{a, types.Null}.float(env), datum{b, types.Null}.float(env)), nil
 }
 
-func (floatOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
-	if v != nil {
-		v = value{v, types.Null}.float(env)
+func (floatOrder) AppendKey(env *Env, dst []byte, v value.Value) ([]byte, error) {
+	if v.IsNull() {
+		return append(dst, keypart.Null), nil
 	}
-	return plainKeys.Append(env.Ctx, dst, v, 0)
+	return keypart.AppendFloat(dst, bare(v).float(env)), nil
 }
 
 // timeOrder takes either dates, with or without a time, or TIMEs.
 type timeOrder struct{}
 
-// ticks returns a number that has a time's order, with room for the partial dates after each microsecond.
-func ticks(v any) (int64, bool) {
-	if t, ok := v.(time.Time); ok {
-		return t.UnixMicro()*(partial.MaxRank+1) + int64(partial.Rank(t)), true
+// ticks returns a number that has a time's order.
+func ticks(v value.Value) (int64, bool) {
+	switch v.Form() {
+	case value.FormDatetime:
+		return v.Ticks(), true
+	case value.FormDuration:
+		return v.Micros(), true
 	}
-	span, ok := v.(types.Timespan)
-	return int64(span), ok
+	return 0, false
 }
 
-func (o timeOrder) Compare(_ *Env, a, b any) (int, error) {
+func (o timeOrder) Compare(_ *Env, a, b value.Value) (int, error) {
 	x, isX := ticks(a)
 	y, isY := ticks(b)
 	if !isX || !isY {
@@ -131,37 +132,39 @@ func (o timeOrder) Compare(_ *Env, a, b any) (int, error) {
 	return cmp.Compare(x, y), nil
 }
 
-func (timeOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+func (o timeOrder) AppendKey(_ *Env, dst []byte, v value.Value) ([]byte, error) {
 	if n, ok := ticks(v); ok {
-		return plainKeys.Append(env.Ctx, dst, n, 0)
+		return keypart.AppendInt(dst, n), nil
+	} else if v.IsNull() {
+		return append(dst, keypart.Null), nil
 	}
-	return plainKeys.Append(env.Ctx, dst, v, 0)
+	return nil, errMisordered(o, v, v)
 }
 
 // instantOrder is that of a TIMESTAMP, and of an index on one. When clocks are set back, two
 // instants read alike. A comparison goes by the readings, as in MySQL, but a sort or a group does not.
 type instantOrder struct{}
 
-func instantOf(env *Env, v any) any {
-	if clock, ok := v.(time.Time); ok && !isZeroDate(clock) {
+func instantOf(env *Env, v value.Value) value.Value {
+	if clock, ok := asTime(v); ok && !isZeroDate(clock) {
 		if z := zone.Of(env.Ctx); z != nil {
-			return z.Instant(clock)
+			return value.Time(z.Instant(clock))
 		}
 	}
 	return v
 }
 
-func (instantOrder) Compare(env *Env, a, b any) (int, error) {
+func (instantOrder) Compare(env *Env, a, b value.Value) (int, error) {
 	return timeOrder{}.Compare(env, instantOf(env, a), instantOf(env, b))
 }
 
-func (instantOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+func (instantOrder) AppendKey(env *Env, dst []byte, v value.Value) ([]byte, error) {
 	return timeOrder{}.AppendKey(env, dst, instantOf(env, v))
 }
 
 // stringOrder is that of a collation. It agrees with the keys of an index.
 type stringOrder struct {
-	keys     sortkey.Codec
+	keys     value.Weights
 	whole    *sortkey.Collation // nil if each character has one weight
 	sorter   sql.CollationSorter
 	ascii    [utf8.RuneSelf]uint32 // the commonest weights, as the sorter looks each up in a map
@@ -200,7 +203,7 @@ func newStringOrder(collation sql.CollationID, sorter sql.CollationSorter) *stri
 	t := stringType(collation, unbounded)
 	keys, _ := sortkey.For(t)
 	o := &stringOrder{whole: sortkey.WholeStrings(t), sorter: sorter, pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
-	o.charset, o.keys = collation.CharacterSet(), keys.WeighedBy(func(c rune) int32 { return int32(o.weigh(c)) })
+	o.charset, o.keys = collation.CharacterSet(), keys.WeighedBy(func(c rune) int32 { return int32(o.weigh(c)) }).Weights()
 	o.lumps = sorter(0x10000) == sorter(0x10001)
 	for c := range o.ascii {
 		o.ascii[c] = uint32(sorter(rune(c)))
@@ -217,14 +220,14 @@ func (o *stringOrder) in(env *Env) *stringOrder {
 	return o.exact
 }
 
-func fetchString(env *Env, v any) (string, error) {
+func fetchString(env *Env, v value.Value) (string, error) {
 	if s, ok := asString(v); ok {
 		return s, nil
 	}
 	return Text(env, v, types.LongBlob)
 }
 
-func (o *stringOrder) Compare(env *Env, a, b any) (int, error) {
+func (o *stringOrder) Compare(env *Env, a, b value.Value) (int, error) {
 	x, err := fetchString(env, a)
 	if err != nil {
 		return 0, err
@@ -287,8 +290,8 @@ func (o *stringOrder) weigh(c rune) uint32 {
 	return uint32(o.sorter(c))
 }
 
-func (o *stringOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
-	if v == nil {
+func (o *stringOrder) AppendKey(env *Env, dst []byte, v value.Value) ([]byte, error) {
+	if v.IsNull() {
 		return append(dst, sortkey.BelowNull...), nil
 	}
 	text, err := fetchString(env, v)
@@ -299,15 +302,13 @@ func (o *stringOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
 	}
 	if err != nil {
 		return nil, err
-	} else if _, ok := v.(string); !ok {
-		v = text
 	}
-	return o.in(env).keys.Append(env.Ctx, dst, v, 0)
+	return o.in(env).keys.AppendKey(dst, text, 0), nil
 }
 
 type documentOrder struct{}
 
-func (o documentOrder) Compare(env *Env, a, b any) (int, error) {
+func (o documentOrder) Compare(env *Env, a, b value.Value) (int, error) {
 	x, err := o.open(env, a)
 	if err != nil {
 		return 0, err
@@ -319,22 +320,20 @@ func (o documentOrder) Compare(env *Env, a, b any) (int, error) {
 	return document.Compare(x, y), nil
 }
 
-func (o documentOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+func (o documentOrder) AppendKey(env *Env, dst []byte, v value.Value) ([]byte, error) {
 	doc, err := o.open(env, v)
-	if err != nil || v == nil {
+	if err != nil || v.IsNull() {
 		return append(dst, sortkey.BelowNull...), err
 	}
 	return document.AppendKey(append(dst, sortkey.AboveNull...), doc), nil
 }
 
 // open returns the document of a value, once there is room for its key.
-func (documentOrder) open(env *Env, v any) (any, error) {
-	v, err := fetch(env, v)
+func (documentOrder) open(env *Env, v value.Value) (any, error) {
+	v, err := fetchDocument(env, v)
 	if err == nil {
 		err = env.afford(ValueBytes(v))
 	}
-	if doc, ok := v.(types.JSONDocument); ok {
-		v = doc.Val
-	}
-	return v, err
+	doc, _ := row.DocumentOf(v)
+	return doc, err
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/value"
+
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 )
 
@@ -49,13 +52,13 @@ var widthsOfFloats = map[querypb.Type]int{sqltypes.Float32: 12, sqltypes.Float64
 // Assigned returns a value and its type as they are to be stored in another type. Only a TEXT or a BLOB
 // is given a column as it is shown: with the zeros of ZEROFILL, its fixed places, the six digits of a FLOAT, or the bytes of a BIT.
 // In any other case, a FLOAT goes to a string as a DOUBLE, and a BIT as its number.
-func (p Padding) Assigned(v any, from, to sql.Type) (any, sql.Type) {
+func (p Padding) Assigned(v value.Value, from, to sql.Type) (value.Value, sql.Type) {
 	switch {
-	case v == nil:
+	case v.IsNull():
 	case types.IsTextBlob(to) && (p.Width > 0 || p.roundsFloat(from)):
 		return p.spelled(v, from)
 	case types.IsText(to) && from.Type() == sqltypes.Float32:
-		return value{v, from}.float(nil), types.Float64
+		return value.Float(datum{v, from}.float(nil)), types.Float64
 	case kindOf(from) == kindBit && types.IsText(to) && (p.Exact || !types.IsTextBlob(to)):
 		return v, types.Uint64
 	}
@@ -86,19 +89,19 @@ func AssignedPadding(e Expr) Padding {
 // A number goes to any string as its text. So it is not rounded to fit, and 1 becomes the member '1' of an ENUM wherever that stands.
 // A BIT is not taken for bytes, but for a number, unless it goes to a TEXT or a BLOB. So is a string
 // that goes to a BIT, and the error is a *Misfit if it is no number.
-func (p Padding) Altered(env *Env, v any, from, to sql.Type) (_ any, _ sql.Type, err error) {
+func (p Padding) Altered(env *Env, v value.Value, from, to sql.Type) (_ value.Value, _ sql.Type, err error) {
 	switch source, target := kindOf(from), kindOf(to); {
-	case v == nil:
+	case v.IsNull():
 	case target == kindBit && types.IsText(from):
-		whole := value{v, from}.text()
+		whole := datum{v, from}.text()
 		if _, err = Store(env, v, from, types.Uint64); err == nil { // MySQL reads only the digits that it begins with
-			v, err = Store(env, whole[:strings.IndexAny(whole+".", ".eE")], types.LongText, types.Uint64)
+			v, err = Store(env, value.Text(whole[:strings.IndexAny(whole+".", ".eE")]), types.LongText, types.Uint64)
 		}
 		from = types.Uint64
 	case target == kindJSON && source != kindBit && source.isNumber(): // its text is read as a document
 		v, from = p.spelled(v, from)
 	case source == kindFloat && (target == kindYear || target == kindBit): // it is rounded, and not cut
-		v, from = math.RoundToEven(value{v, from}.float(nil)), types.Float64
+		v, from = value.Float(math.RoundToEven(datum{v, from}.float(nil))), types.Float64
 	case source == kindBit && types.IsText(to) && !types.IsTextBlob(to):
 		from = types.Uint64
 	case source != kindBit && source.isNumber() && target.isString():
@@ -107,9 +110,9 @@ func (p Padding) Altered(env *Env, v any, from, to sql.Type) (_ any, _ sql.Type,
 	return v, from, err
 }
 
-func (p Padding) spelled(v any, from sql.Type) (any, sql.Type) {
-	text := p.Pad(value{v, from}.text(), from.Type())
-	return text, stringType(sql.Collation_Default, len(text))
+func (p Padding) spelled(v value.Value, from sql.Type) (value.Value, sql.Type) {
+	text := p.Pad(datum{v, from}.text(), from.Type())
+	return value.Text(text), stringType(sql.Collation_Default, len(text))
 }
 
 // PaddingOf returns the Padding of a column that holds the value of e.
@@ -255,7 +258,7 @@ func (b *Builder) asColumnsText(e Expr) Expr {
 	if padding == (Padding{}) && e.Type().Type() != sqltypes.Float32 {
 		return e
 	}
-	f := &Function{Name: fmt.Sprint(padNumber, padding), Eval: func(a *Arguments) any { return padding.Pad(a.Text(0), a.at(0).t.Type()) }}
+	f := &Function{Name: fmt.Sprint(padNumber, padding), Eval: func(a *Arguments) value.Value { return value.Text(padding.Pad(a.Text(0), a.at(0).t.Type())) }}
 	padded := apply(f, stringType(b.connection(), max(padding.Width, widthOf(e)+padding.Places)), e).printedAs("%s")
 	padded.level = ofNumber
 	return padded
@@ -288,13 +291,13 @@ func compareFixed(op Op, left, right Expr) Expr {
 		return nil
 	}
 	tolerance := 5 / math.Pow10(padding.Places+1)
-	f := &Function{Name: "compare_fixed", Traits: truthValued, Eval: func(a *Arguments) any {
-		if a.values[0] == nil || a.values[1] == nil {
-			return truthOf(a.values[0] == nil && a.values[1] == nil)
+	f := &Function{Name: "compare_fixed", Traits: truthValued, Eval: func(a *Arguments) value.Value {
+		if a.values[0].IsNull() || a.values[1].IsNull() {
+			return value.Bool(a.values[0].IsNull() && a.values[1].IsNull())
 		} else if x, y := a.Float(0), a.Float(1); math.Abs(x-y) >= tolerance {
-			return truthOf(op.Holds(cmp.Compare(x, y)))
+			return value.Bool(op.Holds(cmp.Compare(x, y)))
 		}
-		return truthOf(op.Holds(0))
+		return value.Bool(op.Holds(0))
 	}}
 	if op == NullSafeEqual {
 		f.Traits |= TakesNull

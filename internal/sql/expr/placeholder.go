@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // This file gives a prepared statement's ? its type, as MySQL 8.4 does. Many drivers send numbers, dates and bytes
@@ -113,7 +114,7 @@ func (b *Builder) Settle(p *Param, c Context) {
 	} else if !p.Placeholder.Overruled { // or it keeps the one that it had before
 		p.Placeholder.Context = c
 	}
-	x, outcome := p.Placeholder.read(b.Ctx, value{p.Sample, p.T})
+	x, outcome := p.Placeholder.read(b.Ctx, datum{p.Sample, p.T})
 	p.Sample, p.T, p.Placeholder.outcome, p.settled = x.v, x.t, outcome, true
 }
 
@@ -141,11 +142,11 @@ func isBadTimeSent(e Expr) bool {
 }
 
 // notANumber is the coercion, but it also warns of a blank string, so that an empty field fails a strict write.
-var notANumber = &Function{Name: "cast", Eval: func(a *Arguments) any {
+var notANumber = &Function{Name: "cast", Eval: func(a *Arguments) value.Value {
 	const message = "Truncated incorrect %s value: '%.128s'"
 	if kindOf(a.call.t) == kindDecimal {
 		a.Env.warn(sqlerr.WrongValue.Number, message, "DECIMAL", a.Text(0))
-		return a.at(0).decimal(nil)
+		return asDecimal(a.at(0).exact(nil))
 	}
 	a.Env.warn(sqlerr.WrongValue.Number, message, "INTEGER", a.Text(0))
 	return a.at(0).convert(nil, a.call.t)
@@ -167,11 +168,11 @@ func Overrule(placeholders []Placeholder) (changed bool) {
 }
 
 // Takes returns the value that p has for one that was given in some type, if the plan is right for that.
-func (p *Param) Takes(ctx *sql.Context, v any, t sql.Type) (_ any, changed, ok bool) {
-	x, outcome := value{v, t}, outcome(0)
+func (p *Param) Takes(ctx *sql.Context, v value.Value, t sql.Type) (_ value.Value, changed, ok bool) {
+	x, outcome := datum{v, t}, outcome(0)
 	if h := p.Placeholder; p.settled {
 		if x, outcome = h.read(ctx, x); outcome|converted != h.outcome|converted {
-			return nil, false, false
+			return value.Null, false, false
 		}
 	}
 	return x.v, outcome&(converted|widened) != 0, SameType(x.t, p.T) && p.Admits(x.v)
@@ -188,21 +189,21 @@ func (c Context) valueType() sql.Type {
 // isOfColumn reports whether T is a YEAR or a BIT. MySQL leaves a string beside one unread until a number is wanted.
 func (c Context) isOfColumn() bool { return kindOf(c.T) == kindYear || kindOf(c.T) == kindBit }
 
-func (h *Placeholder) read(ctx *sql.Context, x value) (value, outcome) {
+func (h *Placeholder) read(ctx *sql.Context, x datum) (datum, outcome) {
 	switch {
 	case h.Role == AsSent:
 		return x, 0
-	case x.v == nil:
-		return value{nil, h.typeOfNull()}, 0
+	case x.v.IsNull():
+		return datum{value.Null, h.typeOfNull()}, 0
 	case kindOf(x.t).isString() && (h.T == nil || h.isOfColumn() && h.staysText()):
 		return x, 0
 	case h.T == nil:
-		return value{x.v, h.withAllPlaces(x)}, overrules
+		return datum{x.v, h.withAllPlaces(x)}, overrules
 	}
 	return h.readInContext(ctx, x)
 }
 
-func (h *Placeholder) readInContext(ctx *sql.Context, sent value) (value, outcome) {
+func (h *Placeholder) readInContext(ctx *sql.Context, sent datum) (datum, outcome) {
 	x, did := h.convert(ctx, sent)
 	becameText := kindOf(sent.t) == kindBytes && kindOf(x.t) == kindText // which counts as widening
 	switch {
@@ -236,8 +237,8 @@ func (c Context) typeOfNull() sql.Type {
 }
 
 // convert is step 1. Its outcome is converted, needsCast or none.
-func (c Context) convert(ctx *sql.Context, x value) (value, outcome) {
-	text, isString := asString(x.v)
+func (c Context) convert(ctx *sql.Context, x datum) (datum, outcome) {
+	text, isString := x.asString()
 	switch wanted := kindOf(c.T); {
 	case wanted.isTemporal() && c.Role == InArithmetic:
 		if !isString {
@@ -260,7 +261,7 @@ func (c Context) convert(ctx *sql.Context, x value) (value, outcome) {
 	return x, 0
 }
 
-func (c Context) convertNumber(x value) (value, outcome) {
+func (c Context) convertNumber(x datum) (datum, outcome) {
 	n, did := x.asNumberOf(kindOf(c.T))
 	switch {
 	case did != converted:
@@ -273,7 +274,7 @@ func (c Context) convertNumber(x value) (value, outcome) {
 }
 
 // asNumberOf reads a string, if all of it is a number. It is exact unless a double is wanted.
-func (x value) asNumberOf(wanted kind) (value, outcome) {
+func (x datum) asNumberOf(wanted kind) (datum, outcome) {
 	text, _ := asString(x.v)
 	number, rest := cutNumber(strings.Trim(text, blanks))
 	if number == "" || rest != "" {
@@ -285,34 +286,34 @@ func (x value) asNumberOf(wanted kind) (value, outcome) {
 		parse = parseFloat
 	case wanted == kindSigned:
 		if n, err := strconv.ParseInt(number, 10, 64); err == nil {
-			return value{n, types.Int64}, converted
+			return datum{value.Int(n), types.Int64}, converted
 		}
 	case wanted.isInteger():
 		if n, err := strconv.ParseUint(strings.TrimPrefix(number, "+"), 10, 64); err == nil {
-			return value{n, types.Uint64}, converted
+			return datum{value.Uint(n), types.Uint64}, converted
 		}
 	}
 	n, t, err := parse(number)
 	if err != nil { // it is too large for any type
-		return value{x.float(nil), types.Float64}, converted
+		return datum{value.Float(x.float(nil)), types.Float64}, converted
 	}
-	return value{n, widestOfScale(t)}, converted
+	return datum{n, widestOfScale(t)}, converted
 }
 
 // convertTime reads a string or a number as a date or a TIME.
-func (c Context) convertTime(ctx *sql.Context, x value) (value, outcome) {
+func (c Context) convertTime(ctx *sql.Context, x datum) (datum, outcome) {
 	env := &Env{Ctx: ctx, quiet: true}
 	if kindOf(c.T) == kindSpan {
 		if span, ok, trailing := x.anySpan(env); ok && !trailing && span.Abs() <= timespan.Max && env.refusal == nil {
-			return value{spanValue(span), c.T}, converted
+			return datum{spanValue(span), c.T}, converted
 		}
 		return x, needsCast
 	}
 	switch r := x.moment(env); {
 	case r.ok && !r.trailing && r.timed:
-		return value{r.Time, types.DatetimeMaxPrecision}, converted
+		return datum{value.Time(r.Time), types.DatetimeMaxPrecision}, converted
 	case r.ok && !r.trailing:
-		return value{r.Time, types.Date}, converted
+		return datum{value.Time(r.Time), types.Date}, converted
 	case r.zeroPart && kindOf(x.t).isString(), c.Role == InComparison && (r.ok || r.badDay): // MySQL goes by its parts, which a cast would lose
 		return x, 0
 	}
@@ -320,17 +321,17 @@ func (c Context) convertTime(ctx *sql.Context, x value) (value, outcome) {
 }
 
 // convertString takes text for bytes, or bytes for text, whatever they hold.
-func (c Context) convertString(ctx *sql.Context, x value, bytes int) (value, outcome) {
+func (c Context) convertString(ctx *sql.Context, x datum, bytes int) (datum, outcome) {
 	switch wanted, sent := kindOf(c.T), kindOf(x.t); {
 	case c.Role == InCast:
 	case wanted == kindBytes && sent == kindText && c.Role != InComparison: // bytes win a comparison anyway
 		env := &Env{Ctx: ctx, quiet: true}
 		raw := x.raw(env)
 		if env.refusal == nil {
-			return value{asBytes(raw), stringParam(sql.Collation_binary, len(raw))}, converted
+			return datum{value.Text(raw), stringParam(sql.Collation_binary, len(raw))}, converted
 		}
 	case wanted == kindText && sent == kindBytes && collationOf(c.T).CharacterSet() == sql.CharacterSet_utf8mb4:
-		return value{x.text(), stringParam(collationOf(c.T), bytes)}, converted // beside another character set, the plan decodes them
+		return datum{x.v, stringParam(collationOf(c.T), bytes)}, converted // beside another character set, the plan decodes them
 	}
 	return x, 0
 }
@@ -360,15 +361,15 @@ func (c Context) widens(sent kind) bool {
 	return sent != wanted && !wanted.isInteger() && (wanted.isNumber() || sent.isTemporal() && c.Role != InArithmetic && c.Role != InNullIf)
 }
 
-func (c Context) widen(ctx *sql.Context, x value) value {
+func (c Context) widen(ctx *sql.Context, x datum) datum {
 	if kindOf(c.T) == kindDecimal {
-		return value{x.decimal(nil), decimalType(maxPrecision, 0, false)}
+		return datum{asDecimal(x.exact(nil)), decimalType(maxPrecision, 0, false)}
 	}
-	return value{x.convert(&Env{Ctx: ctx, quiet: true}, c.T), c.T}
+	return datum{x.convert(&Env{Ctx: ctx, quiet: true}, c.T), c.T}
 }
 
 // withAllPlaces returns the type of a time, or of a decimal among numbers, which does not depend on its digits.
-func (c Context) withAllPlaces(x value) sql.Type {
+func (c Context) withAllPlaces(x datum) sql.Type {
 	switch k := kindOf(x.t); {
 	case k == kindDecimal && (c.T == nil || c.Role.IsBranch() || hasHiddenPlaces(x.t) || magnitude(x.decimal(nil)) > maxPrecision-maxScale):
 	case k == kindDecimal && kindOf(c.T).isNumber(), k.isTemporal():
@@ -395,7 +396,7 @@ func (b *Builder) callOnBytes(name string, f *Function, args []Expr) (Expr, erro
 	return c, nil
 }
 
-var sentBytes = &Function{Name: "sent_bytes", Eval: func(a *Arguments) any { return a.Text(0) }}
+var sentBytes = &Function{Name: "sent_bytes", Eval: func(a *Arguments) value.Value { return value.Text(a.Text(0)) }}
 
 func wasSentAsBytes(e Expr) bool {
 	switch e := e.(type) {

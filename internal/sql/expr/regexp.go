@@ -8,8 +8,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
 	"github.com/varvedb/varve/internal/sql/icu"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var regexpFunctions = []*Function{
@@ -44,7 +46,7 @@ func withMatchType(at int, result Result) Result {
 	return Result{result.description, func(d *draft) sql.Type {
 		if at < len(d.args) && d.b.Rules != OldTableRules {
 			if flags, known := d.b.fold(d.args[at]); known && !isMatchType(flags.text()) {
-				d.f = &Function{Name: d.f.Name, Traits: d.f.Traits | TakesNull | MayBeNull, Eval: func(a *Arguments) any { return a.Fail(a.call.errMatchType()) }}
+				d.f = &Function{Name: d.f.Name, Traits: d.f.Traits | TakesNull | MayBeNull, Eval: func(a *Arguments) value.Value { return a.Fail(a.call.errMatchType()) }}
 			}
 		}
 		return result.settle(d)
@@ -52,8 +54,8 @@ func withMatchType(at int, result Result) Result {
 }
 
 // searching gives a function the searcher that it keeps for one execution.
-func searching(flagsAt int, eval func(*searcher, *Arguments) any) func(*Arguments) any {
-	return func(a *Arguments) any {
+func searching(flagsAt int, eval func(*searcher, *Arguments) value.Value) func(*Arguments) value.Value {
+	return func(a *Arguments) value.Value {
 		s := State[searcher](a.Env, a.call)
 		s.flagsAt = flagsAt
 		s.ignoreCase = strings.HasSuffix(a.call.collation.Name(), "_ci")
@@ -175,43 +177,43 @@ func (s *searcher) matches(a *Arguments, text string) iter.Seq[[]int] {
 	}
 }
 
-func (s *searcher) like(a *Arguments) any {
+func (s *searcher) like(a *Arguments) value.Value {
 	_, text, ok := s.begin(a, 1)
 	if !ok {
-		return truthOf(false)
+		return value.Bool(false)
 	}
 	found, err := s.compiled.In(text).Matches(a.Env.Ctx)
 	if err != nil {
 		a.Fail(err)
 	}
-	return truthOf(found)
+	return value.Bool(found)
 }
 
-func (s *searcher) position(a *Arguments) any {
+func (s *searcher) position(a *Arguments) value.Value {
 	before, text, ok := s.begin(a, a.count(2, 1))
 	if end := a.count(4, 0); end != 0 && end != 1 {
 		a.Fail(errRegexp.New("The return option of REGEXP_INSTR must be 0 or 1"))
 	} else if ok {
 		if match := s.occurrence(a, text, a.count(3, 1)); match != nil {
-			return int64(utf8.RuneCountInString(before) + utf8.RuneCountInString(text[:match[end]]) + 1)
+			return value.Int(int64(utf8.RuneCountInString(before) + utf8.RuneCountInString(text[:match[end]]) + 1))
 		}
 	}
-	return int64(0)
+	return value.Int(0)
 }
 
-func (s *searcher) substring(a *Arguments) any {
+func (s *searcher) substring(a *Arguments) value.Value {
 	if _, text, ok := s.begin(a, a.count(2, 1)); ok {
 		if match := s.occurrence(a, text, a.count(3, 1)); match != nil {
-			return detach(text[match[0]:match[1]], text)
+			return value.Text(detach(text[match[0]:match[1]], text))
 		}
 	}
-	return nil
+	return value.Null
 }
 
-func (s *searcher) replace(a *Arguments) any {
+func (s *searcher) replace(a *Arguments) value.Value {
 	before, text, ok := s.begin(a, a.count(3, 1))
 	if !ok || len(before)+len(text) == 0 || !a.reserve(4*a.size(2)) {
-		return before
+		return value.Text(before)
 	}
 	groups := 0
 	template := replacementToken.ReplaceAllStringFunc(a.Text(2), func(token string) string {
@@ -237,15 +239,15 @@ func (s *searcher) replace(a *Arguments) any {
 		}
 	}
 	if !a.reserve(int64(len(before) + len(text)*(1+groups) + matches*len(template))) {
-		return nil
+		return value.Null
 	} else if n == 0 {
 		out, done := []byte(before), 0
 		for match := range s.matches(a, text) {
 			out, done = s.compiled.Expand(append(out, text[done:match[0]]...), template, text, match), match[1]
 		}
-		return string(append(out, text[done:]...))
+		return value.Text(string(append(out, text[done:]...)))
 	} else if match := s.occurrence(a, text, n); match != nil {
-		return before + text[:match[0]] + string(s.compiled.Expand(nil, template, text, match)) + text[match[1]:]
+		return value.Text(before + text[:match[0]] + string(s.compiled.Expand(nil, template, text, match)) + text[match[1]:])
 	}
-	return before + text
+	return value.Text(before + text)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/icu"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // asInGo leaves out each empty match that touches the one before.
@@ -63,11 +64,11 @@ func (c *killedSoon) Err() error {
 }
 
 func callRegexp(ctx context.Context, f *Function, text, pattern string) (any, error) {
-	args := []Expr{&Literal{Value: text, T: types.LongText}, &Literal{Value: pattern, T: types.LongText}}
+	args := []Expr{&Literal{Value: value.Text(text), T: types.LongText}, &Literal{Value: value.Text(pattern), T: types.LongText}}
 	if f.Name == "regexp_replace" {
 		args = append(args, args[1])
 	}
-	return apply(f, types.LongText, args...).Eval(&Env{Ctx: sql.NewContext(ctx)})
+	return EvalBoxed(&Env{Ctx: sql.NewContext(ctx)}, apply(f, types.LongText, args...))
 }
 
 func TestOneLongSearchCanBeInterrupted(t *testing.T) {

@@ -5,6 +5,9 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // IsBuiltIn reports whether a scalar function has a name, which is in lower case.
@@ -31,10 +34,10 @@ func (r Routine) Call(args []Expr) Expr {
 	if r.Varies {
 		f.Traits |= Varies
 	}
-	f.Eval = func(a *Arguments) any {
+	f.Eval = func(a *Arguments) value.Value {
 		v, err := r.Run(a)
 		a.Fail(err)
-		return v
+		return row.Unbox(v)
 	}
 	c := apply(f, r.Type, args...)
 	c.level, c.declared = coercible, &r.Padding
@@ -65,7 +68,9 @@ func IsOfVariables(e Expr) bool {
 
 // At returns an argument as it is to be assigned to a parameter.
 func (a *Arguments) At(i int) (any, sql.Type, Padding) {
-	return a.values[i], a.call.args[i].Type(), AssignedPadding(a.call.args[i])
+	v, err := row.Box(a.Env.Ctx, a.at(i).t, a.values[i])
+	a.Fail(err)
+	return v, a.call.args[i].Type(), AssignedPadding(a.call.args[i])
 }
 
 // IsQuiet reports whether warnings are unwanted.

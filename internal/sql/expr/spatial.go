@@ -8,8 +8,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/spatial"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // SpatialGuard is a session that may refuse spatial functions. They cannot be interrupted,
@@ -30,7 +32,7 @@ var spatialResults = [...]Result{
 var spatialFunctions = sync.OnceValue(func() (all []*Function) {
 	for _, f := range spatial.Functions() {
 		const expansion = 16 // a guess, as they parse what they are given
-		next := &Function{f.Names, f.Operands, spatialResults[f.Result], ActsAsSession | MayBeNull, times(expansion), func(a *Arguments) any { return a.spatial(f) }}
+		next := &Function{f.Names, f.Operands, spatialResults[f.Result], ActsAsSession | MayBeNull, times(expansion), func(a *Arguments) value.Value { return a.spatial(f) }}
 		if i := slices.IndexFunc(all, func(other *Function) bool { return other.Name == f.Names }); i >= 0 {
 			all[i] = getterOrSetter(all[i], next)
 		} else {
@@ -47,11 +49,11 @@ func getterOrSetter(get, set *Function) *Function {
 	both.Result = Result{get.Result.description + ", or with two arguments GEOMETRY", func(d *draft) sql.Type {
 		return []*Function{get, set}[len(d.args)-1].Result.settle(d)
 	}}
-	both.Eval = func(a *Arguments) any { return []*Function{get, set}[a.Len()-1].Eval(a) }
+	both.Eval = func(a *Arguments) value.Value { return []*Function{get, set}[a.Len()-1].Eval(a) }
 	return &both
 }
 
-func (a *Arguments) spatial(f spatial.Function) any {
+func (a *Arguments) spatial(f spatial.Function) value.Value {
 	if guard, ok := a.Env.Ctx.Session.(SpatialGuard); ok && !f.IsQuick(spatialArguments{a}) {
 		if err := guard.PermitSpatial(a.Env.Ctx); err != nil {
 			return a.Fail(err)
@@ -68,12 +70,12 @@ func (a *Arguments) spatial(f spatial.Function) any {
 	case spatial.JSON:
 		return a.made(document.MapScalars(v, func(scalar any) any {
 			if coordinate, ok := scalar.(float64); ok {
-				return value{coordinate, types.Float64}.member()
+				return datum{value.Float(coordinate), types.Float64}.member()
 			}
 			return scalar
 		}))
 	}
-	return v
+	return row.Unbox(v)
 }
 
 type spatialArguments struct{ *Arguments }

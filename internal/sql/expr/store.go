@@ -2,6 +2,7 @@ package expr
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"regexp"
@@ -10,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -57,7 +58,7 @@ var (
 	tooLong    = &Misfit{errTooLong, "Data too long"}
 )
 
-func incorrect(code sqlerr.Code, what string, x value) *Misfit {
+func incorrect(code sqlerr.Code, what string, x datum) *Misfit {
 	return &Misfit{code, fmt.Sprintf("Incorrect %s value: '%.128s'", what, x.text())}
 }
 
@@ -72,22 +73,22 @@ func unless(fits bool, misfit *Misfit) *Misfit {
 // assignment. If the value does not fit, it returns the nearest that does, together with a
 // *Misfit, and the caller decides between an error and a warning. A large value that needs no
 // conversion is not fetched.
-func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
-	if large, ok := v.(sql.AnyWrapper); v == nil || ok && fitsUnread(large, from, to) {
+func Store(env *Env, v value.Value, from, to sql.Type) (_ value.Value, err error) {
+	if v.IsNull() || isUnread(v) && fitsUnread(v.Blob().Ref.Bytes, from, to) {
 		return v, nil
 	}
-	if v, err = fetch(env, v); err != nil {
-		return nil, err
+	if v, err = fetch(env, v, from); err != nil {
+		return value.Null, err
 	}
-	x := value{v, from}
+	x := datum{v, from}
 	var misfit *Misfit
 	beyond := x.isBeyond(to)
 	if beyond && env.Rules != OldTableRules { // an old table must go on computing what it has kept
-		x = value{int64(0), types.Int64}
+		x = datum{value.Int(0), types.Int64}
 	}
 	switch kindOf(to) {
 	case kindNull: // the column of a recursion that begins with a bare NULL has room for nothing else
-		v, misfit = nil, tooLong
+		v, misfit = value.Null, tooLong
 	case kindSigned, kindUnsigned:
 		v, misfit = x.storeInteger(to)
 	case kindDecimal:
@@ -112,12 +113,10 @@ func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
 	case kindJSON:
 		return x.storeDocument(env)
 	case kindOpaque:
-		if err = row.CheckGeometry(env.Ctx, to, v); err == nil {
-			v, _, err = to.Convert(env.Ctx, v)
-		}
+		v, err = x.storeOpaque(env, to)
 	}
 	if env.refusal != nil {
-		return nil, env.takeRefusal()
+		return value.Null, env.takeRefusal()
 	} else if beyond {
 		return v, outOfRange
 	} else if misfit != nil {
@@ -126,11 +125,26 @@ func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
 	return v, err
 }
 
+// storeOpaque has go-mysql-server check a geometry or a vector.
+func (x datum) storeOpaque(env *Env, to sql.Type) (value.Value, error) {
+	boxed, err := row.Box(env.Ctx, x.t, x.v)
+	if err == nil {
+		err = row.CheckGeometry(env.Ctx, to, boxed)
+	}
+	if err == nil {
+		boxed, _, err = to.Convert(env.Ctx, boxed)
+	}
+	if err != nil {
+		return value.Null, err
+	}
+	return row.Unbox(boxed), nil
+}
+
 // isBeyond reports whether x is out of a type's range before it is rounded or taken for its bits, which could bring it in.
-func (x value) isBeyond(to sql.Type) bool {
+func (x datum) isBeyond(to sql.Type) bool {
 	switch from, target := kindOf(x.t), kindOf(to); {
 	case from == kindDecimal && (target == kindUnsigned || target == kindYear || target == kindBit):
-		return x.decimal(nil).Sign() < 0
+		return signOf(x.v) < 0
 	case from == kindFloat && target == kindYear:
 		return x.float(nil) < 0 || x.float(nil) > 2155
 	}
@@ -138,36 +152,34 @@ func (x value) isBeyond(to sql.Type) bool {
 }
 
 // StoreScalar is Store for a member of a document that is neither an array nor an object.
-func StoreScalar(env *Env, member any, to sql.Type) (any, error) {
+func StoreScalar(env *Env, member any, to sql.Type) (value.Value, error) {
 	switch v := member.(type) {
 	case nil, string:
-		return Store(env, v, types.LongText, to)
+		return Store(env, row.Unbox(v), types.LongText, to)
 	case []byte:
-		return Store(env, v, types.LongBlob, to)
+		return Store(env, value.Bytes(v), types.LongBlob, to)
 	}
 	if k := kindOf(to); k == kindText || k == kindBytes {
-		return Store(env, string(appendJSON(nil, member, 0, false)), types.LongText, to)
-	} else if holds, ok := member.(bool); ok {
-		member = truthOf(holds)
+		return Store(env, value.Text(string(appendJSON(nil, member, 0, false))), types.LongText, to)
 	} else if f, ok := member.(float64); ok && k == kindFloat {
-		return Store(env, f, types.Float64, to)
+		return Store(env, value.Float(f), types.Float64, to)
 	}
-	x := value{value{member, types.Null}.decimal(nil), anyDecimal()}
+	x := datum{asDecimal(scalarOf(member).exact(nil)), anyDecimal()}
 	if x.isBeyond(to) { // unlike a DECIMAL, it is made an integer before its sign is tested
 		if n, fits := x.whole(nil); fits && n.abs <= 1<<63 {
-			return Store(env, int64(n.bits()), types.Int64, to)
+			return Store(env, value.Int(int64(n.bits())), types.Int64, to)
 		}
 	}
 	return Store(env, x.v, x.t, to)
 }
 
-func fitsUnread(large sql.AnyWrapper, from, to sql.Type) bool {
+func fitsUnread(mostBytes int64, from, to sql.Type) bool {
 	if kindOf(from) != kindOf(to) {
 		return false
 	} else if kindOf(to) == kindJSON {
 		return true
 	}
-	charset, mostBytes := collationOf(to).CharacterSet(), large.MaxByteLength()
+	charset := collationOf(to).CharacterSet()
 	if charset == sql.CharacterSet_utf16 || charset == sql.CharacterSet_utf32 { // the blob is in UTF-8, which may be shorter
 		mostBytes *= charset.MaxLength()
 	}
@@ -176,21 +188,21 @@ func fitsUnread(large sql.AnyWrapper, from, to sql.Type) bool {
 }
 
 // storedNumber returns x as a number, and what is wrong with it if it is a string that is not quite one.
-func (x value) storedNumber(what string) (value, *Misfit) {
-	n := value{x.number(), types.Null}
-	text, isText := n.v.(string)
+func (x datum) storedNumber(what string) (datum, *Misfit) {
+	n := datum{x.number(), types.Null}
+	text, isText := asString(n.v)
 	if !isText {
 		return n, nil
 	}
 	number, rest := cutNumber(text)
-	n.v = number
+	n.v = value.Text(number)
 	if number == "" {
 		return n, incorrect(sqlerr.WrongString, what, x)
 	}
 	return n, unless(rest == "", truncated)
 }
 
-func (x value) storedWhole() (n integer, fits bool, misfit *Misfit) {
+func (x datum) storedWhole() (n integer, fits bool, misfit *Misfit) {
 	if n, ok := toInteger(x.v); ok {
 		return n, true, nil
 	} else if raw, _ := asString(x.v); isHexadecimal(x.t) && len(strings.TrimLeft(raw, "\x00")) > 8 {
@@ -201,74 +213,63 @@ func (x value) storedWhole() (n integer, fits bool, misfit *Misfit) {
 		}
 	}
 	x, misfit = x.inWholeSeconds().storedNumber("integer")
-	if _, isText := x.v.(string); isText {
-		x.v = x.decimal(nil)
+	if _, isText := asString(x.v); isText {
+		x.v = x.exact(nil)
 	}
 	n, fits = x.whole(nil)
 	return n, fits, misfit
 }
 
-func (x value) storeInteger(to sql.Type) (any, *Misfit) {
+func (x datum) storeInteger(to sql.Type) (value.Value, *Misfit) {
 	n, fits, misfit := x.storedWhole()
-	n, inRange := n.clamp(integerBits(to), kindOf(to) == kindUnsigned)
+	unsigned := kindOf(to) == kindUnsigned
+	n, inRange := n.clamp(integerBits(to), unsigned)
 	if !fits || !inRange {
 		misfit = outOfRange
 	}
-	switch b := n.bits(); to.Type() {
-	case sqltypes.Int8:
-		return int8(b), misfit
-	case sqltypes.Uint8:
-		return uint8(b), misfit
-	case sqltypes.Int16:
-		return int16(b), misfit
-	case sqltypes.Uint16:
-		return uint16(b), misfit
-	case sqltypes.Int24, sqltypes.Int32:
-		return int32(b), misfit
-	case sqltypes.Uint24, sqltypes.Uint32:
-		return uint32(b), misfit
-	case sqltypes.Int64:
-		return int64(b), misfit
-	}
-	return n.abs, misfit
+	v, _ := n.as(unsigned)
+	return v, misfit
 }
 
-func (x value) storeDecimal(to sql.DecimalType) (any, *Misfit) {
+func (x datum) storeDecimal(to sql.DecimalType) (value.Value, *Misfit) {
 	n, misfit := x.storedNumber("decimal")
 	if misfit == truncated {
 		misfit = incorrect(sqlerr.WrongString, "decimal", x)
 	}
-	d, fits := fitDecimal(n.decimal(nil), to)
+	d, fits := fitDecimal(n.exact(nil), to)
 	return d, cmp.Or(unless(fits, outOfRange), misfit)
 }
 
 // NoteRounding gives MySQL's note if stored is a DECIMAL that Store, without a misfit, has had to round v for.
-func NoteRounding(env *Env, v any, from sql.Type, stored any, column string, row int) {
+func NoteRounding(env *Env, v value.Value, from sql.Type, stored value.Value, column string, row int) {
 	if !env.quiet && WasRounded(v, from, stored) {
 		env.Ctx.Session.Warn(RoundingNote(column, row))
 	}
 }
 
 // WasRounded is the test that NoteRounding makes.
-func WasRounded(v any, from sql.Type, stored any) bool {
-	d, isDecimal := stored.(*apd.Decimal)
-	if _, large := v.(sql.AnyWrapper); !isDecimal || large || v == nil {
+func WasRounded(v value.Value, from sql.Type, stored value.Value) bool {
+	if stored.Form() != value.FormDecimal || isUnread(v) || v.IsNull() {
 		return false
 	}
-	n, _ := value{v, from}.storedNumber("decimal")
-	return n.decimal(nil).Cmp(d) != 0
+	if v.Form() >= value.FormBytes && kindOf(from) == kindJSON {
+		doc, _ := row.Parse(context.Background(), v) // as Store has done already
+		v = row.Document(doc)
+	}
+	n, _ := datum{v, from}.storedNumber("decimal")
+	return compareExact(n.exact(nil), stored) != 0
 }
 
 // HasMorePlaces reports whether a DECIMAL lacks places for the value of e, which it evaluates again in silence.
 func HasMorePlaces(env *Env, e Expr, than sql.Type) bool {
 	defer func(quiet bool, bad error) { env.quiet, env.badValue = quiet, bad }(env.quiet, env.badValue)
 	env.quiet = true
-	v, err := e.Eval(env)
-	if err != nil || v == nil {
+	v, err := evalWhole(env, e)
+	if err != nil || v.IsNull() {
 		return false
 	}
-	d := value{v, e.Type()}.decimal(nil)
-	return rescale(d, scaleOf(than), halfAway).Cmp(d) != 0
+	d := datum{v, e.Type()}.exact(nil)
+	return compareExact(value.Rescale(d, scaleOf(than), halfAway), d) != 0
 }
 
 // RoundingNote returns the note that NoteRounding gives.
@@ -279,49 +280,49 @@ func RoundingNote(column string, row int) *sql.Warning {
 // IsRoundingNote reports whether a condition is from NoteRounding.
 func IsRoundingNote(w *sql.Warning) bool { return w.Level == "Note" && w.Code == errTruncated.Number }
 
-func (x value) storeFloat(to sql.Type) (any, *Misfit) {
+func (x datum) storeFloat(to sql.Type) (value.Value, *Misfit) {
 	n, misfit := x.storedNumber("double")
-	if text, ok := n.v.(string); ok && misfit == nil {
+	if text, ok := asString(n.v); ok && misfit == nil {
 		_, err := strconv.ParseFloat(text, 64)
 		misfit = unless(err == nil, outOfRange)
 	}
 	f := n.float(nil)
 	if to.Type() == sqltypes.Float64 {
-		return f, misfit
+		return value.Float(f), misfit
 	}
-	return float32(max(min(f, math.MaxFloat32), -math.MaxFloat32)), cmp.Or(unless(math.Abs(f) <= math.MaxFloat32, outOfRange), misfit)
+	return value.Float(float64(float32(max(min(f, math.MaxFloat32), -math.MaxFloat32)))), cmp.Or(unless(math.Abs(f) <= math.MaxFloat32, outOfRange), misfit)
 }
 
-func (x value) storeYear(env *Env) (any, *Misfit) {
+func (x datum) storeYear(env *Env) (value.Value, *Misfit) {
 	if kindOf(x.t).isTemporal() {
-		t, isDate := x.v.(time.Time)
+		t, isDate := asTime(x.v)
 		if !isDate {
 			t = x.moment(env).Time
 		}
 		year, _, _ := partial.Parts(t)
-		x = value{year, types.Int64}
+		x = datum{value.Int(int64(year)), types.Int64}
 	}
 	n, _, misfit := x.storedWhole()
-	text, isText := x.number().(string)
+	text, isText := asString(x.number())
 	switch {
 	case misfit != nil && misfit != truncated, n.abs == 0 && (!isText || len(text) == len("0000")):
-		return int16(0), misfit
+		return value.Int(0), misfit
 	case !n.negative && n.abs < 100:
-		return int16(fullYear(int(n.abs))), misfit
+		return value.Int(int64(fullYear(int(n.abs)))), misfit
 	case n.negative || n.abs < 1901 || n.abs > 2155:
-		return int16(0), outOfRange
+		return value.Int(0), outOfRange
 	}
-	return int16(n.abs), misfit
+	return value.Int(int64(n.abs)), misfit
 }
 
-func (x value) storeBit(env *Env, to sql.Type) (any, *Misfit) {
+func (x datum) storeBit(env *Env, to sql.Type) (value.Value, *Misfit) {
 	var n uint64
 	var fits bool
 	var misfit *Misfit
 	if kindOf(x.t) == kindFloat {
 		x = x.withoutFraction()
 	}
-	if _, ok := asString(x.v); ok {
+	if _, ok := x.asString(); ok {
 		raw := x.raw(env)
 		n, fits = bigEndian(raw), len(strings.TrimLeft(raw, "\x00")) <= 8
 	} else {
@@ -333,12 +334,12 @@ func (x value) storeBit(env *Env, to sql.Type) (any, *Misfit) {
 		}
 	}
 	if largest := uint64(math.MaxUint64) >> (64 - integerBits(to)); !fits || n > largest {
-		return largest, tooLong
+		return value.Uint(largest), tooLong
 	}
-	return n, misfit
+	return value.Uint(n), misfit
 }
 
-func (x value) storeMember(to sql.Type) (any, *Misfit) {
+func (x datum) storeMember(to sql.Type) (value.Value, *Misfit) {
 	var n uint64
 	var found bool
 	count := len(to.(interface{ Values() []string }).Values())
@@ -361,15 +362,15 @@ func (x value) storeMember(to sql.Type) (any, *Misfit) {
 		}
 	}
 	if kindOf(to) == kindSet {
-		return n & largest, unless(found, truncated)
+		return value.Uint(n & largest), unless(found, truncated)
 	} else if !found {
-		return uint16(0), truncated
+		return value.Uint(0), truncated
 	}
-	return uint16(n), nil
+	return value.Uint(uint64(n)), nil
 }
 
 // memberNames returns x as text for an ENUM or a SET. Bytes that name no member in its character set may still do so in UTF-8.
-func (x value) memberNames(to sql.Type) string {
+func (x datum) memberNames(to sql.Type) string {
 	raw := x.text()
 	if !decodesMembers(x.t, to) {
 		return raw
@@ -390,7 +391,7 @@ func decodesMembers(from, to sql.Type) bool {
 	}
 	charset := collationOf(to).CharacterSet()
 	return mustDecode(from, collationOf(to)) || charset != sql.CharacterSet_utf8mb4 && charset != sql.CharacterSet_binary &&
-		slices.ContainsFunc(to.(interface{ Values() []string }).Values(), func(m string) bool { return !fitsIn(charset, m) })
+		slices.ContainsFunc(to.(interface{ Values() []string }).Values(), func(m string) bool { return !fitsIn(charset, value.Text(m)) })
 }
 
 // restoreMembers is for members that were declared with a character that their set lacks. Their bytes, and so
@@ -414,12 +415,12 @@ func restoreMembers(text string, t sql.Type) string {
 
 // withoutFraction truncates a number, as MySQL does for an ENUM or a SET, and with a double for a YEAR or a BIT. For an integer column it rounds.
 // MySQL first makes a DECIMAL a double. That is followed only while a double has room for every bit of a SET.
-func (x value) withoutFraction() value {
+func (x datum) withoutFraction() datum {
 	k := kindOf(x.t)
 	if k == kindDecimal && math.Abs(x.float(nil)) >= 1<<53 {
-		return value{rescale(x.decimal(nil), 0, towardZero), x.t}
+		return datum{value.Rescale(x.v, 0, towardZero), x.t}
 	} else if k == kindDecimal || k == kindFloat {
-		return value{math.Trunc(x.float(nil)), types.Float64}
+		return datum{value.Float(math.Trunc(x.float(nil))), types.Float64}
 	}
 	return x
 }
@@ -429,7 +430,7 @@ func (x value) withoutFraction() value {
 var garbledMoment = regexp.MustCompile(`^\d+[[:punct:]]+\d+[[:punct:]]+\d+\D+\d+([[:punct:]]+\d+)?[[:punct:]]*\s|^[\dT]{5,}[^\dT.]|` +
 	`^(\d+\D+){5}\d+(\.\d*)?([-+](\d*$|(1[5-9]|[2-9]\d):|14:(0[1-9]|[1-9])|\d\d:[6-9])|-(00|14):00)`)
 
-func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
+func (x datum) storeMoment(env *Env, to sql.Type) (value.Value, *Misfit) {
 	r := x.moment(env)
 	if t, ok := x.partialDate(env, r); ok {
 		return x.storePartialDate(env, t, to)
@@ -452,23 +453,23 @@ func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 		}
 	}
 	if fits {
-		return t, nil
+		return value.Time(t), nil
 	} else if kindOf(to) == kindDate {
-		return t, incorrect(sqlerr.WrongValue, "date", x)
+		return value.Time(t), incorrect(sqlerr.WrongValue, "date", x)
 	}
-	return t, incorrect(sqlerr.WrongValue, "datetime", x)
+	return value.Time(t), incorrect(sqlerr.WrongValue, "datetime", x)
 }
 
-func (x value) storePartialDate(env *Env, t time.Time, to sql.Type) (any, *Misfit) {
+func (x datum) storePartialDate(env *Env, t time.Time, to sql.Type) (value.Value, *Misfit) {
 	if to.Type() == sqltypes.Timestamp || env.Rules == QueryRules && env.refusesPartialDate() {
-		return types.ZeroTime, incorrect(sqlerr.WrongValue, map[kind]string{kindDate: "date", kindMoment: "datetime"}[kindOf(to)], x)
+		return value.Time(types.ZeroTime), incorrect(sqlerr.WrongValue, map[kind]string{kindDate: "date", kindMoment: "datetime"}[kindOf(to)], x)
 	} else if scaleOf(to) > partial.MaxDigits {
 		env.refusal = sqlerr.Unsupported.New("The date '%.40s' has a zero month or day, which is not supported in a DATETIME with over %d digits of a second", x.text(), partial.MaxDigits)
 	}
-	return t, nil
+	return value.Time(t), nil
 }
 
-func (x value) storeSpan(env *Env, to sql.Type) (any, *Misfit) {
+func (x datum) storeSpan(env *Env, to sql.Type) (value.Value, *Misfit) {
 	span, ok, trailing := x.anySpan(env)
 	if !ok {
 		span = 0
@@ -482,20 +483,20 @@ func (x value) storeSpan(env *Env, to sql.Type) (any, *Misfit) {
 
 var errInvalidDocument = sqlerr.Code{Number: 3140, State: "22032"}
 
-func (x value) storeDocument(env *Env) (any, error) {
-	text, isText := asString(x.v)
+func (x datum) storeDocument(env *Env) (value.Value, error) {
+	text, isText := x.asString()
 	if k := kindOf(x.t); k.hasMembers() && env.Rules != OldTableRules {
 		text = x.text()
 	} else if !isText && (k == kindJSON || env.Rules != QueryRules) {
-		return types.JSONDocument{Val: x.member()}, nil
+		return row.Document(x.member()), nil
 	} else if !isText {
-		return nil, errInvalidDocument.New("Invalid JSON text: %.100s is not a JSON text, may need CAST", x.text())
+		return value.Null, errInvalidDocument.New("Invalid JSON text: %.100s is not a JSON text, may need CAST", x.text())
 	}
 	doc, ok, err := parseDocument(env, text)
 	if err == nil && !ok {
 		err = errInvalidDocument.New("Invalid JSON text: '%.100s'", text)
 	}
-	return types.JSONDocument{Val: doc}, err
+	return row.Document(doc), err
 }
 
 // ImplicitDefault returns what a NOT NULL column holds when it has no default and is given no value.

@@ -9,26 +9,26 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
-func (x value) storeString(env *Env, to sql.StringType) (any, error) {
+func (x datum) storeString(env *Env, to sql.StringType) (value.Value, error) {
 	var overflow *Misfit
 	text, err := Text(env, x.v, x.t)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	} else if kindOf(x.t).isNumber() {
 		text, overflow = x.numberWithin(text, int(to.MaxCharacterLength()))
 	}
 	if kindOf(to) == kindBytes {
-		raw := value{text, x.t}.raw(env)
+		raw := datum{value.Text(text), x.t}.raw(env)
 		if err := env.takeRefusal(); err != nil {
-			return nil, err
+			return value.Null, err
 		}
 		stored, err := storeBytes(raw, to)
 		if err == nil && overflow != nil {
@@ -51,19 +51,19 @@ func (x value) storeString(env *Env, to sql.StringType) (any, error) {
 		text = strings.TrimRight(text, " ")
 	}
 	if misfit = cmp.Or(misfit, overflow); misfit != nil {
-		return text, misfit
+		return value.Text(text), misfit
 	}
-	return text, nil
+	return value.Text(text), nil
 }
 
 // numberWithin gives a quotient as many of its hidden places as fit, and a double as many of its own.
-func (x value) numberWithin(text string, width int) (string, *Misfit) {
+func (x datum) numberWithin(text string, width int) (string, *Misfit) {
 	const leastNormal = 0x1p-1022 // a smaller double has digits beyond those that tell it from its neighbours
-	if d, ok := x.v.(*apd.Decimal); ok && hasHiddenPlaces(x.t) && int(-d.Exponent) > scaleOf(x.t) {
-		full := d.Text('f')
+	if ok := x.v.Form() == value.FormDecimal; ok && hasHiddenPlaces(x.t) && placesIn(x.v) > scaleOf(x.t) {
+		full := bare(x.v).text()
 		return full[:min(len(full), max(width, len(text)))], nil
-	} else if ok && ownPlaces(d, x.t) < scaleOf(x.t) {
-		return value{d, decimalType(maxPrecision, ownPlaces(d, x.t), false)}.text(), nil
+	} else if ok && ownPlaces(x.v, x.t) < scaleOf(x.t) {
+		return datum{x.v, decimalType(maxPrecision, ownPlaces(x.v, x.t), false)}.text(), nil
 	} else if kindOf(x.t) != kindFloat {
 		return text, nil
 	} else if f := x.float(nil); f != 0 && (len(text) > width || math.Abs(f) < leastNormal) {
@@ -178,12 +178,12 @@ func storedCharacters(text string, isBytes bool, charset sql.CharacterSetID) (st
 	return text, misfit
 }
 
-func storeBytes(raw string, to sql.StringType) (any, error) {
+func storeBytes(raw string, to sql.StringType) (value.Value, error) {
 	switch width := to.MaxByteLength(); {
 	case int64(len(raw)) > width:
-		return asBytes(raw[:width]), tooLong
+		return value.Text(raw[:width]), tooLong
 	case to.Type() == sqltypes.Binary:
 		raw += strings.Repeat("\x00", int(width)-len(raw))
 	}
-	return asBytes(raw), nil
+	return value.Text(raw), nil
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // textOf is the Result of a string that is made from the arguments marked S. It is given the sum of their widths.
@@ -30,12 +32,12 @@ func scaledBy(factor int) Result {
 func countedBy(i int, repeats bool) Result {
 	return textOf(func(d *draft, sum int) int {
 		l, ok := d.args[i].(*Literal)
-		if !ok || l.Value == nil {
+		if !ok || l.Value.IsNull() {
 			return unbounded
 		} else if repeats {
-			return sum * value{l.Value, l.T}.count(nil)
+			return sum * datum{l.Value, l.T}.count(nil)
 		}
-		return value{l.Value, l.T}.count(nil)
+		return datum{l.Value, l.T}.count(nil)
 	})
 }
 
@@ -51,10 +53,10 @@ var (
 )
 
 var stringFunctions = []*Function{
-	{"length octet_length", "s", toInt64, lazy, nil, func(a *Arguments) any { return byteLength(a) }},
-	{"bit_length", "s", toInt64, lazy, nil, func(a *Arguments) any { return 8 * byteLength(a) }},
-	{"char_length character_length", "S", toInt64, 0, nil, func(a *Arguments) any { return int64(a.length(a.Text(0))) }},
-	{"concat", "S*", joined, 0, times(1), func(a *Arguments) any { return joinTexts(a, 0, "") }},
+	{"length octet_length", "s", toInt64, lazy, nil, func(a *Arguments) value.Value { return value.Int(byteLength(a)) }},
+	{"bit_length", "s", toInt64, lazy, nil, func(a *Arguments) value.Value { return value.Int(8 * byteLength(a)) }},
+	{"char_length character_length", "S", toInt64, 0, nil, func(a *Arguments) value.Value { return value.Int(int64(a.length(a.Text(0)))) }},
+	{"concat", "S*", joined, 0, times(1), func(a *Arguments) value.Value { return value.Text(joinTexts(a, 0, "")) }},
 	{"concat_ws", "SS*", textOf(func(d *draft, sum int) int { return sum + len(d.args)*widthIn(d.collation, d.args[0]) }), TakesNull | MayBeNull,
 		func(a *Arguments) int64 { return times(1)(a) + a.size(0)*int64(len(a.values)-3) }, concatWithSeparator},
 	{"upper ucase", "S", joined, 0, times(1.5), upperCase.change},
@@ -63,19 +65,19 @@ var stringFunctions = []*Function{
 	{"right", "Si", joined, lazy, nil, right},
 	{"substring substr mid", "Si[i", joined, lazy, nil, substring},
 	{"substring_index", "Ssi", joined, 0, nil, substringIndex},
-	{"ltrim", "S", joined, 0, nil, func(a *Arguments) any { return strings.TrimLeft(a.Text(0), " ") }},
-	{"rtrim", "S", joined, 0, nil, func(a *Arguments) any { return strings.TrimRight(a.Text(0), " ") }},
+	{"ltrim", "S", joined, 0, nil, func(a *Arguments) value.Value { return value.Text(strings.TrimLeft(a.Text(0), " ")) }},
+	{"rtrim", "S", joined, 0, nil, func(a *Arguments) value.Value { return value.Text(strings.TrimRight(a.Text(0), " ")) }},
 	{"trim", "S[s", joined, 0, nil, trimmer(true, true)},
 	{"insert", "SiiS", joined, 0, times(1), insert},
 	{"replace", "SSS", textOf(func(d *draft, _ int) int { return widthOf(d.args[0]) * max(widthOf(d.args[2]), 1) * 4 }), 0, nil, replace},
 	{"reverse", "S", joined, 0, times(1), reverse},
-	{"repeat", "Si", countedBy(1, true), 0, nil, func(a *Arguments) any { return a.repeat(a.Text(0), a.count(1, 0)) }},
-	{"space", "i", countedBy(0, false), 0, nil, func(a *Arguments) any { return a.repeat(" ", a.count(0, 0)) }},
-	{"lpad", "SiS", countedBy(1, false), MayBeNull, nil, func(a *Arguments) any { return pad(a, true) }},
-	{"rpad", "SiS", countedBy(1, false), MayBeNull, nil, func(a *Arguments) any { return pad(a, false) }},
-	{"locate", "sS[i", compared, 0, nil, func(a *Arguments) any { return locate(a, a.Text(1), a.Text(0), a.count(2, 1)) }},
-	{"instr", "Ss", compared, 0, nil, func(a *Arguments) any { return locate(a, a.Text(0), a.Text(1), 1) }},
-	{"strcmp", "SS", compared, 0, nil, func(a *Arguments) any { return int64(a.order().compare(a.Text(0), a.Text(1))) }},
+	{"repeat", "Si", countedBy(1, true), 0, nil, func(a *Arguments) value.Value { return value.Text(a.repeat(a.Text(0), a.count(1, 0))) }},
+	{"space", "i", countedBy(0, false), 0, nil, func(a *Arguments) value.Value { return value.Text(a.repeat(" ", a.count(0, 0))) }},
+	{"lpad", "SiS", countedBy(1, false), MayBeNull, nil, func(a *Arguments) value.Value { return pad(a, true) }},
+	{"rpad", "SiS", countedBy(1, false), MayBeNull, nil, func(a *Arguments) value.Value { return pad(a, false) }},
+	{"locate", "sS[i", compared, 0, nil, func(a *Arguments) value.Value { return locate(a, a.Text(1), a.Text(0), a.count(2, 1)) }},
+	{"instr", "Ss", compared, 0, nil, func(a *Arguments) value.Value { return locate(a, a.Text(0), a.Text(1), 1) }},
+	{"strcmp", "SS", compared, 0, nil, func(a *Arguments) value.Value { return value.Int(int64(a.order().compare(a.Text(0), a.Text(1)))) }},
 	{"find_in_set", "SS", Result{"BIGINT", settleFindInSet}, 0, nil, findInSet},
 	{"field", "SS*", compared, TakesNull, nil, field},
 	{"elt", "iS*", joined, TakesNull | MayBeNull, nil, elt},
@@ -98,13 +100,9 @@ func (b *Builder) Trim(text, unwanted Expr, leading, trailing bool) (Expr, error
 
 func byteLength(a *Arguments) int64 {
 	asStored := isHeldAsBytes(collationOf(a.at(0).t).CharacterSet())
-	if large, ok := a.values[0].(sql.AnyWrapper); ok && large.IsExactLength() && asStored {
-		return large.MaxByteLength()
-	}
-	v, err := fetch(a.Env, a.values[0])
-	a.values[0] = v
-	if err != nil {
-		a.Fail(err)
+	if isUnread(a.values[0]) && kindOf(a.at(0).t) != kindJSON && asStored {
+		return a.values[0].Blob().Ref.Bytes
+	} else if !a.fetch(0) {
 		return 0
 	}
 	return int64(len(a.raw(0)))
@@ -157,15 +155,15 @@ func (a *Arguments) repeat(text string, n int) string {
 	return strings.Repeat(text, n)
 }
 
-func concatWithSeparator(a *Arguments) any {
-	if a.values[0] == nil {
-		return nil
+func concatWithSeparator(a *Arguments) value.Value {
+	if a.values[0].IsNull() {
+		return value.Null
 	}
-	return joinTexts(a, 1, a.Text(0))
+	return value.Text(joinTexts(a, 1, a.Text(0)))
 }
 
-func trimmer(leading, trailing bool) func(*Arguments) any {
-	return func(a *Arguments) any {
+func trimmer(leading, trailing bool) func(*Arguments) value.Value {
+	return func(a *Arguments) value.Value {
 		text, unwanted := a.Text(0), " "
 		if len(a.values) > 1 {
 			unwanted = a.Text(1)
@@ -176,29 +174,29 @@ func trimmer(leading, trailing bool) func(*Arguments) any {
 		for trailing && unwanted != "" && strings.HasSuffix(text, unwanted) {
 			text = text[:len(text)-len(unwanted)]
 		}
-		return text
+		return value.Text(text)
 	}
 }
 
-func insert(a *Arguments) any {
+func insert(a *Arguments) value.Value {
 	text, start, n := a.Text(0), a.count(1, 0)-1, a.count(2, 0)
 	if start < 0 || start >= a.length(text) {
-		return text
+		return value.Text(text)
 	} else if n < 0 {
 		n = len(text)
 	}
-	return text[:offsetOf(text, start, a.isBinary())] + a.Text(3) + text[offsetOf(text, start+n, a.isBinary()):]
+	return value.Text(text[:offsetOf(text, start, a.isBinary())] + a.Text(3) + text[offsetOf(text, start+n, a.isBinary()):])
 }
 
-func replace(a *Arguments) any {
+func replace(a *Arguments) value.Value {
 	text, from, to := a.Text(0), a.Text(1), a.Text(2)
 	if from == "" || !a.reserve(int64(len(text)+strings.Count(text, from)*(len(to)-len(from)))) {
-		return text
+		return value.Text(text)
 	}
-	return strings.ReplaceAll(text, from, to)
+	return value.Text(strings.ReplaceAll(text, from, to))
 }
 
-func reverse(a *Arguments) any {
+func reverse(a *Arguments) value.Value {
 	text := a.Text(0)
 	reversed := make([]byte, len(text))
 	for text != "" {
@@ -206,24 +204,24 @@ func reverse(a *Arguments) any {
 		copy(reversed[len(text)-n:], text[:n])
 		text = text[n:]
 	}
-	return encodings.BytesToString(reversed)
+	return value.Text(encodings.BytesToString(reversed))
 }
 
-func pad(a *Arguments, left bool) any {
+func pad(a *Arguments, left bool) value.Value {
 	text, n, filler := a.Text(0), a.count(1, 0), a.Text(2)
 	missing, each := n-a.length(text), a.length(filler)
 	switch {
 	case n < 0:
-		return nil
+		return value.Null
 	case missing <= 0:
-		return a.slice(text, 0, n)
+		return value.Text(a.slice(text, 0, n))
 	case filler == "":
-		return ""
+		return value.Text("")
 	}
 	last := a.slice(filler, 0, missing%each)
 	bytes := len(text) + missing/each*len(filler) + len(last)
 	if !a.reserve(int64(bytes)) {
-		return nil
+		return value.Null
 	}
 	var padded strings.Builder
 	padded.Grow(bytes)
@@ -237,54 +235,54 @@ func pad(a *Arguments, left bool) any {
 	if left {
 		padded.WriteString(text)
 	}
-	return padded.String()
+	return value.Text(padded.String())
 }
 
-func elt(a *Arguments) any {
-	if a.values[0] == nil {
-		return nil
-	} else if i := a.count(0, 0); i > 0 && i < len(a.values) && a.values[i] != nil {
-		return a.Text(i)
+func elt(a *Arguments) value.Value {
+	if a.values[0].IsNull() {
+		return value.Null
+	} else if i := a.count(0, 0); i > 0 && i < len(a.values) && !a.values[i].IsNull() {
+		return value.Text(a.Text(i))
 	}
-	return nil
+	return value.Null
 }
 
 func joinTexts(a *Arguments, first int, separator string) string {
 	var texts []string
 	for i := first; i < len(a.values); i++ {
-		if a.values[i] != nil {
+		if !a.values[i].IsNull() {
 			texts = append(texts, a.Text(i))
 		}
 	}
 	return strings.Join(texts, separator)
 }
 
-func substringIndex(a *Arguments) any {
+func substringIndex(a *Arguments) value.Value {
 	s, delimiter, n := a.Text(0), a.Text(1), a.count(2, 0)
 	if delimiter == "" || n == 0 {
-		return ""
+		return value.Text("")
 	}
 	start, end := len(s), 0
 	for ; n > 0; n-- {
 		i := strings.Index(s[end:], delimiter)
 		if i < 0 {
-			return s
+			return value.Text(s)
 		} else {
 			end += i + len(delimiter)
 			if n == 1 {
-				return detach(s[:end-len(delimiter)], s)
+				return value.Text(detach(s[:end-len(delimiter)], s))
 			}
 		}
 	}
 	for ; n < 0; n++ {
 		if start = strings.LastIndex(s[:start], delimiter); start < 0 {
-			return s
+			return value.Text(s)
 		}
 	}
-	return detach(s[start+len(delimiter):], s)
+	return value.Text(detach(s[start+len(delimiter):], s))
 }
 
-func soundex(a *Arguments) any {
+func soundex(a *Arguments) value.Value {
 	const codes = "01230120022455012623010202"
 	var sound []rune
 	last := '0'
@@ -305,21 +303,21 @@ func soundex(a *Arguments) any {
 		}
 	}
 	if len(sound) == 0 {
-		return ""
+		return value.Text("")
 	}
-	return string(sound) + "000"[min(len(sound)-1, 3):]
+	return value.Text(string(sound) + "000"[min(len(sound)-1, 3):])
 }
 
 var quoting = strings.NewReplacer(`\`, `\\`, `'`, `\'`, "\x00", `\0`, "\x1a", `\Z`)
 
-func quote(a *Arguments) any {
-	if a.values[0] == nil {
-		return "NULL"
+func quote(a *Arguments) value.Value {
+	if a.values[0].IsNull() {
+		return value.Text("NULL")
 	}
-	return "'" + quoting.Replace(a.Text(0)) + "'"
+	return value.Text("'" + quoting.Replace(a.Text(0)) + "'")
 }
 
-func exportSet(a *Arguments) any {
+func exportSet(a *Arguments) value.Value {
 	set, separator, n := a.bits(0), ",", a.count(4, 64)
 	if len(a.values) > 3 {
 		separator = a.Text(3)
@@ -331,18 +329,18 @@ func exportSet(a *Arguments) any {
 	for i := range words {
 		words[i] = offAndOn[set>>i&1]
 	}
-	return strings.Join(words, separator)
+	return value.Text(strings.Join(words, separator))
 }
 
-func makeSet(a *Arguments) any {
-	if a.values[0] == nil {
-		return nil
+func makeSet(a *Arguments) value.Value {
+	if a.values[0].IsNull() {
+		return value.Null
 	}
 	var words []string
 	for i, set := 1, a.bits(0); i < len(a.values); i, set = i+1, set>>1 {
-		if set&1 != 0 && a.values[i] != nil {
+		if set&1 != 0 && !a.values[i].IsNull() {
 			words = append(words, a.Text(i))
 		}
 	}
-	return strings.Join(words, ",")
+	return value.Text(strings.Join(words, ","))
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // cut is the part of a string that LEFT, RIGHT or SUBSTRING wants, in characters or in bytes.
@@ -13,18 +14,18 @@ type cut struct {
 	clamped      bool // a start before the beginning means the beginning, and not that nothing is wanted
 }
 
-func left(a *Arguments) any {
+func left(a *Arguments) value.Value {
 	return a.cutOut(func(a *Arguments) cut { return cut{count: a.count(1, 0)} })
 }
 
-func right(a *Arguments) any {
+func right(a *Arguments) value.Value {
 	return a.cutOut(func(a *Arguments) cut {
 		n := a.count(1, 0)
 		return cut{start: n, count: n, fromEnd: true, clamped: true}
 	})
 }
 
-func substring(a *Arguments) any {
+func substring(a *Arguments) value.Value {
 	return a.cutOut(func(a *Arguments) cut {
 		position, n := a.count(1, 0), a.count(2, math.MaxInt32)
 		if position < 0 {
@@ -55,25 +56,21 @@ func (c cut) extent(size int) (start, end int) {
 
 // cutOut returns a part of the first argument. Of a large binary value it fetches only the chunks that hold that part.
 // Text is fetched whole, since nothing says where its characters begin.
-func (a *Arguments) cutOut(choose func(*Arguments) cut) any {
-	large, inParts := a.values[0].(row.Sliceable)
-	inParts = inParts && a.isBinary() && kindOf(a.at(0).t) == kindBytes
-	for i, v := range a.values {
-		if i > 0 || !inParts {
-			var err error
-			if a.values[i], err = fetch(a.Env, v); err != nil {
-				return a.Fail(err)
-			}
+func (a *Arguments) cutOut(choose func(*Arguments) cut) value.Value {
+	inParts := isUnread(a.values[0]) && a.isBinary() && kindOf(a.at(0).t) == kindBytes
+	for i := range a.values {
+		if (i > 0 || !inParts) && !a.fetch(i) {
+			return value.Null
 		}
 	}
 	if inParts {
-		part, err := large.Slice(a.Env.Ctx, choose(a).extent)
+		part, err := row.Slice(a.Env.Ctx, a.values[0], choose(a).extent)
 		a.Fail(err)
-		return part
+		return value.Bytes(part)
 	}
 	text, c := a.Text(0), choose(a)
 	if c.fromEnd { // counting characters is slow
 		c.start = c.startIn(a.length(text))
 	}
-	return a.slice(text, c.start, c.count)
+	return value.Text(a.slice(text, c.start, c.count))
 }

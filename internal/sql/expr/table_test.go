@@ -15,7 +15,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var (
@@ -82,7 +84,7 @@ func hostile(env *Env) map[byte][]*Literal {
 		'd': {text("9999-12-31 23:59:59.9999999"), text("0000-01-01"), text("0000-00-00"), text("838:59:59.9")},
 		'j': {
 			text(deep), text(strings.Repeat("[", 9000) + strings.Repeat("]", 9000)), text("[" + strings.Repeat("{},", n) + "1e308]"), text("1e999"),
-			text(`{"` + strings.Repeat("k", n) + `": [` + strings.Repeat(`"a",`, n/4) + `"a"]}`), {must(Store(env, deep, types.LongText, types.JSON)), types.JSON},
+			text(`{"` + strings.Repeat("k", n) + `": [` + strings.Repeat(`"a",`, n/4) + `"a"]}`), {must(Store(env, value.Text(deep), types.LongText, types.JSON)), types.JSON},
 		},
 		's': {
 			text(""), text("a"), text("😀"), text("%"), text("all"), text("$**[*]"), text("$[0]"), text("(.*)"), text("x*"), text(`(\w{30}){30}`), text("\xff"),
@@ -115,14 +117,14 @@ func TestHostileArguments(t *testing.T) {
 				continue
 			}
 			round++
-			env, given := &Env{Ctx: ctx, Columns: []any{nil}}, int64(0)
+			env, given := &Env{Ctx: ctx, Columns: []value.Value{value.Null}}, int64(0)
 			var args []Expr
 			for _, letter := range []byte(letters) {
 				if random.IntN(4) == 0 || letter == 'x' {
 					letter = "indjsxx"[random.IntN(7)]
 				}
 				l := arguments[letter][random.IntN(len(arguments[letter]))]
-				args = append(args, &Column{ID: ColumnID(len(env.Columns)), Name: fmt.Sprintf("%.30q", l), T: l.T, Null: l.Value == nil})
+				args = append(args, &Column{ID: ColumnID(len(env.Columns)), Name: fmt.Sprintf("%.30q", l), T: l.T, Null: l.Value.IsNull()})
 				env.Columns, given = append(env.Columns, l.Value), given+ValueBytes(l.Value)
 			}
 			e, err := f.build(&Builder{Ctx: ctx}, args)
@@ -136,9 +138,9 @@ func TestHostileArguments(t *testing.T) {
 			// This counts garbage too, such as what a slice leaves behind as it grows.
 			if used := allocatedBytes() - before; used > 2<<20+8*(given+session.granted) {
 				t.Errorf("%s allocated %d bytes, having been given %d and granted %d", e, used, given, session.granted)
-			} else if sqlerr.Internal.Is(err) || err == nil && v == nil && !e.Nullable() {
+			} else if sqlerr.Internal.Is(err) || err == nil && v.IsNull() && !e.Nullable() {
 				t.Errorf("%s gave %v, %v", e, v, err)
-			} else if text, ok := v.(string); ok && kindOf(e.Type()) == kindText && utf8.RuneCountInString(text) > widthOf(e) {
+			} else if text, ok := asString(v); ok && kindOf(e.Type()) == kindText && utf8.RuneCountInString(text) > widthOf(e) {
 				t.Errorf("%s gave %d bytes, too many for %s", e, len(text), e.Type())
 			}
 		}
@@ -158,7 +160,7 @@ func TestFailedReadsAreReturned(t *testing.T) {
 			if err != nil {
 				continue
 			}
-			v, err := e.Eval(&Env{Ctx: ctx, Columns: []any{nil, unreadable{}}})
+			v, err := e.Eval(&Env{Ctx: ctx, Columns: []value.Value{value.Null, value.InBlob(base.BlobRef{Bytes: 100_000}, unreadable{})}})
 			if slices.Contains(unread, f.name) || f.name == "store longtext" {
 				if err != nil && (f.name != "if" || failing > 0) {
 					t.Errorf("%s read a value that it does not need", e)

@@ -10,7 +10,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -20,34 +19,36 @@ import (
 	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Text returns a value that is not NULL as a client is sent it, before any change of character set.
-func Text(env *Env, v any, t sql.Type) (string, error) {
-	if stored, ok := v.(types.JSONBytes); ok { // which is stored as it is shown
-		text, err := stored.GetBytes(env.Ctx)
-		return encodings.BytesToString(text), err
+func Text(env *Env, v value.Value, t sql.Type) (string, error) {
+	if isUnread(v) && kindOf(t) == kindJSON { // which is stored as it is shown
+		stored, err := row.Fetch(env.Ctx, v)
+		return encodings.BytesToString(row.TextOf(stored)), err
 	}
-	v, err := fetch(env, v)
-	if doc, ok := v.(types.JSONDocument); ok {
-		err = env.afford(printedBytes(doc.Val, 0, false))
+	v, err := fetch(env, v, t)
+	if doc, ok := row.DocumentOf(v); ok && err == nil {
+		err = env.afford(printedBytes(doc, 0, false))
 	}
 	if err != nil {
 		return "", err
 	}
-	return value{v, t}.text(), nil
+	return datum{v, t}.text(), nil
 }
 
 // Encode returns a value in the form of the text protocol, and in the session's character set.
-func Encode(env *Env, v any, t sql.Type) (sqltypes.Value, error) {
+func Encode(env *Env, v value.Value, t sql.Type) (sqltypes.Value, error) {
 	k := kindOf(t)
-	if v == nil {
+	if v.IsNull() {
 		return sqltypes.NULL, nil
 	} else if k == kindOpaque {
-		if err := row.CheckGeometry(env.Ctx, t, v); err != nil {
+		boxed, err := row.Box(env.Ctx, t, v)
+		if err != nil {
 			return sqltypes.NULL, err
 		}
-		return t.SQL(env.Ctx, nil, v)
+		return t.SQL(env.Ctx, nil, boxed)
 	}
 	text, err := Text(env, v, t)
 	raw := asBytes(text)
@@ -124,7 +125,7 @@ func inWholeUnits(unit int, raw string) string {
 // to that of a narrower set keeps all its characters until it comes here. If one would be lost, env has a refusal.
 // What a client sends as utf8mb3 may hold more than it should, and keeps it.
 // Tables keep values that are computed from these bytes, so a change to theirs needs an expression version.
-func (x value) raw(env *Env) string {
+func (x datum) raw(env *Env) string {
 	k, charset, text := kindOf(x.t), collationOf(x.t).CharacterSet(), x.text()
 	switch {
 	case k != kindText && !k.hasMembers(), isHeldAsBytes(charset):
@@ -170,54 +171,58 @@ func isHeldAsBytes(charset sql.CharacterSetID) bool {
 	return charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_utf8mb3 || charset == sql.CharacterSet_binary
 }
 
-func (x value) text() string {
-	switch v := x.v.(type) {
-	case string:
-		return v
-	case []byte:
-		return encodings.BytesToString(v)
-	case *apd.Decimal:
-		if kindOf(x.t) == kindDecimal && !isUnpadded(x.t) {
-			v = rescale(v, scaleOf(x.t), halfAway)
+func (x datum) text() string {
+	switch x.v.Form() {
+	case value.FormBytes:
+		return x.v.Text()
+	case value.FormDocument:
+		doc, _ := row.DocumentOf(x.v)
+		return encodings.BytesToString(appendJSON(nil, doc, 0, false))
+	case value.FormUint, value.FormInt:
+		if kindOf(x.t).hasMembers() {
+			n, _ := toInteger(x.v)
+			return memberText(n.abs, x.t)
 		}
-		return v.Text('f')
-	case float64:
-		return floatText(v, 64)
-	case float32:
-		return floatText(float64(v), 32)
-	case time.Time:
-		return momentText(v, kindOf(x.t) != kindDate, scaleOf(x.t))
-	case types.Timespan:
-		if x.t == types.Time && v%1e6 == 0 { // its digits are not known
-			return spanText(v.AsTimeDuration(), 0)
-		}
-		return spanText(v.AsTimeDuration(), scaleOf(x.t))
-	case types.JSONDocument:
-		return encodings.BytesToString(appendJSON(nil, v.Val, 0, false))
-	case types.GeometryValue:
-		return string(v.Serialize())
 	}
-	if n, ok := toInteger(x.v); ok {
-		return integerText(n, x.t)
-	}
-	return fmt.Sprint(x.v)
+	var room [40]byte
+	return string(AppendScalar(room[:0], x.v, x.t))
 }
 
-// integerText also spells the values that are held as integers.
-func integerText(n integer, t sql.Type) (text string) {
-	switch kindOf(t) {
-	case kindEnum:
-		text, _ = t.(sql.EnumType).At(int(n.bits()))
-	case kindSet:
-		text, _ = t.(sql.SetType).BitsToString(n.abs)
-	case kindBit:
-		text = string(binary.BigEndian.AppendUint64(nil, n.abs)[8-(integerBits(t)+7)/8:])
-	case kindYear:
-		text = fmt.Sprintf("%04d", n.abs)
-	case kindDecimal:
-		text = value{n.decimal(), t}.text()
+// AppendScalar appends the Text of a number, a date or a time, which is the same in every character set that a client can have.
+// It takes no ENUM or SET. A BIT gives its bytes.
+func AppendScalar(dst []byte, v value.Value, t sql.Type) []byte {
+	switch k := kindOf(t); {
+	case v.Form() == value.FormFloat && t.Type() == sqltypes.Float32:
+		return append(dst, floatText(v.Float(), 32)...)
+	case v.Form() == value.FormFloat:
+		return append(dst, floatText(v.Float(), 64)...)
+	case v.Form() == value.FormDatetime:
+		return appendMoment(dst, v.Time(), k != kindDate, scaleOf(t))
+	case v.Form() == value.FormDuration && t == types.Time && v.Micros()%1e6 == 0: // its digits are not known
+		return appendSpan(dst, spanIn(v), 0)
+	case v.Form() == value.FormDuration:
+		return appendSpan(dst, spanIn(v), scaleOf(t))
+	case k == kindDecimal && !isUnpadded(t):
+		return appendDecimal(dst, value.Rescale(v, scaleOf(t), halfAway))
+	case v.Form() == value.FormDecimal:
+		return appendDecimal(dst, v)
+	}
+	switch n, _ := toInteger(v); t.Type() {
+	case sqltypes.Bit:
+		return append(dst, binary.BigEndian.AppendUint64(nil, n.abs)[8-(integerBits(t)+7)/8:]...)
+	case sqltypes.Year:
+		return appendPadded(dst, int(n.abs), len("yyyy"))
 	default:
-		text = string(n.appendText(make([]byte, 0, 20)))
+		return n.appendText(dst)
+	}
+}
+
+// memberText spells a value of an ENUM or a SET.
+func memberText(n uint64, t sql.Type) (text string) {
+	if members, ok := t.(sql.EnumType); ok {
+		text, _ = members.At(int(n))
+	} else {
+		text, _ = t.(sql.SetType).BitsToString(n)
 	}
 	return text
 }
@@ -252,33 +257,36 @@ func appendClock(dst []byte, clock time.Duration, digits int) []byte {
 }
 
 func momentText(t time.Time, timed bool, digits int) string {
+	return string(appendMoment(make([]byte, 0, 32), t, timed, digits))
+}
+
+func appendMoment(dst []byte, t time.Time, timed bool, digits int) []byte {
 	year, month, date := partial.Parts(t)
-	dst := appendPadded(make([]byte, 0, 32), year, 4)
+	dst = appendPadded(dst, year, 4)
 	dst = appendPadded(append(dst, '-'), month, 2)
 	dst = appendPadded(append(dst, '-'), date, 2)
 	if timed {
 		dst = appendClock(append(dst, ' '), clockOf(t), digits)
 	}
-	return string(dst)
+	return dst
 }
 
-func spanText(span time.Duration, digits int) string {
-	dst := make([]byte, 0, 24)
+func appendSpan(dst []byte, span time.Duration, digits int) []byte {
 	if span < 0 {
 		dst = append(dst, '-')
 	}
-	return string(appendClock(dst, span.Abs(), digits))
+	return appendClock(dst, span.Abs(), digits)
 }
 
 // spell prints a constant as SQL. It cuts a very long one short.
-func spell(v any, t sql.Type) string {
+func spell(v value.Value, t sql.Type) string {
 	const most = 4096
-	if _, unread := v.(sql.AnyWrapper); unread {
+	if isUnread(v) {
 		return "<large value>"
-	} else if v == nil {
+	} else if v.IsNull() {
 		return "NULL"
 	}
-	k, text := kindOf(t), value{v, t}.text()
+	k, text := kindOf(t), datum{v, t}.text()
 	text = text[:min(len(text), most)]
 	switch {
 	case k == kindBytes, k == kindBit, k == kindOpaque:

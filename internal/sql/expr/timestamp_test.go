@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 type versionedSession struct {
@@ -27,8 +29,8 @@ func TestADocumentHasATimestampOnlyOnceEveryNodeCanReadOne(t *testing.T) {
 		ctx, session := newContext()
 		ctx.Session = versionedSession{session, c.upgraded}
 		b := &Builder{Ctx: ctx}
-		doc := b.Convert(&Literal{Value: time.Unix(1e9, 0).UTC(), T: types.Timestamp}, types.JSON)
-		if got := must(must(b.Call("json_type", doc)).Eval(&Env{Ctx: ctx, Rules: c.rules})); got != c.want {
+		doc := b.Convert(&Literal{Value: value.Time(time.Unix(1e9, 0).UTC()), T: types.Timestamp}, types.JSON)
+		if got := must(must(b.Call("json_type", doc)).Eval(&Env{Ctx: ctx, Rules: c.rules})); got.Text() != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

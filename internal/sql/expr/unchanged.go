@@ -9,6 +9,9 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // unchangedFunctions are those that applications commonly index, and that answer as in the previous release.
@@ -82,7 +85,7 @@ func recasesOnlyBeyondASCII(collations ...sql.CollationID) bool {
 	})
 }
 
-func isBeyondASCII(v any) bool { return !fitsIn(sql.CharacterSet_ascii, v) }
+func isBeyondASCII(v value.Value) bool { return !fitsIn(sql.CharacterSet_ascii, v) }
 
 var (
 	// A collation may take other characters for digits, or pass over them.
@@ -92,15 +95,15 @@ var (
 
 // Respelled returns a test for the values of a generated column in place of which the previous release may have computed
 // another, or which it may have computed in place of another. It is nil if there is none. The expression must be IsUnchanged.
-func Respelled(e Expr, column sql.Type) func(value any) bool {
+func Respelled(e Expr, column sql.Type) func(v any) bool {
 	hasNumber := respelledNumbers(e, column)
 	if !isRecased(e) {
 		return hasNumber
 	}
-	return func(value any) bool { return isBeyondASCII(value) || hasNumber != nil && hasNumber(value) }
+	return func(v any) bool { return isBeyondASCII(row.Unbox(v)) || hasNumber != nil && hasNumber(v) }
 }
 
-func respelledNumbers(e Expr, column sql.Type) func(value any) bool {
+func respelledNumbers(e Expr, column sql.Type) func(v any) bool {
 	if !Contains(e, isOfJSON) {
 		return nil
 	}
@@ -117,16 +120,16 @@ func respelledNumbers(e Expr, column sql.Type) func(value any) bool {
 	if _, isText := column.(sql.StringType); !isText && !parsesInteger {
 		return nil
 	}
-	return func(value any) bool {
-		text := fmt.Sprint(value)
-		if raw, ok := value.([]byte); ok {
+	return func(v any) bool {
+		text := fmt.Sprint(v)
+		if raw, ok := v.([]byte); ok {
 			text = string(raw)
 		}
 		if parsesInteger { // that stops at the point, and a lenient write then stores the end of the column's range
 			n, err := strconv.ParseUint(strings.TrimPrefix(text, "-"), 10, 64)
 			return err != nil || n >= 1e15 || n&(n+1) == 0 || n&(n-1) == 0
 		}
-		return value == nil || respelledNumber.MatchString(text) || int64(len(text)) >= room && startOfNumber.MatchString(text)
+		return v == nil || respelledNumber.MatchString(text) || int64(len(text)) >= room && startOfNumber.MatchString(text)
 	}
 }
 

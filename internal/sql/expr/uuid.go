@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // MySQL keeps the values of UUID_SHORT() apart by each server's server_id, which all of Varve's nodes share.
@@ -81,28 +82,28 @@ func (a *Arguments) draw(next func() uint64) uint64 {
 	return n
 }
 
-func shortUUID(a *Arguments) any {
+func shortUUID(a *Arguments) value.Value {
 	reserver, ok := a.Env.Ctx.Session.(TagReserver)
 	if !ok {
 		a.Fail(sqlerr.Unsupported.New("UUID_SHORT() is not supported here"))
-		return nil
+		return value.Null
 	}
 	uuids, err := reservedUUIDs(a.Env.Ctx, &processUUIDs, reserver)
 	if err != nil {
 		a.Fail(err)
-		return nil
+		return value.Null
 	}
-	return a.draw(func() uint64 { return uuids.next(time.Now()) })
+	return value.Uint(a.draw(func() uint64 { return uuids.next(time.Now()) }))
 }
 
 var uuidClock ticker
 
 // timedUUID is of version 1: a time, which rises with each call, and then bits that keep nodes apart. Those
 // are random, with the one set by which RFC 9562 marks that they hold no network address.
-func timedUUID(a *Arguments) any {
+func timedUUID(a *Arguments) value.Value {
 	const ticksBefore1970 = 122_192_928_000_000_000 // of 100 ns, since 15 October 1582
 	const variant, noAddress = 1 << 63, 1 << 40
 	ticks := a.draw(func() uint64 { return uuidClock.advance(ticksBefore1970 + time.Now().UnixNano()/100) })
 	rest := a.Env.random().Uint64()>>2 | variant | noAddress
-	return fmt.Sprintf("%08x-%04x-1%03x-%04x-%012x", uint32(ticks), uint16(ticks>>32), ticks>>48, rest>>48, rest&(1<<48-1))
+	return value.Text(fmt.Sprintf("%08x-%04x-1%03x-%04x-%012x", uint32(ticks), uint16(ticks>>32), ticks>>48, rest>>48, rest&(1<<48-1)))
 }

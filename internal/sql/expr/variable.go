@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // variableUse is what a statement does with a user variable. It is settled once the statement is bound.
@@ -126,7 +127,7 @@ func (env *Env) checkKept() error {
 // readingKept makes a function one that reads what the session keeps.
 func readingKept(f *Function) *Function {
 	eval := f.Eval
-	f.Eval = func(a *Arguments) any {
+	f.Eval = func(a *Arguments) value.Value {
 		if err := a.Env.checkKept(); err != nil {
 			return a.Fail(err)
 		}
@@ -135,16 +136,16 @@ func readingKept(f *Function) *Function {
 	return f
 }
 
-func (u *UserVariable) Eval(env *Env) (any, error) {
+func (u *UserVariable) Eval(env *Env) (value.Value, error) {
 	if err := env.checkKept(); err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	t, v, err := env.Ctx.GetUserVariable(env.Ctx, u.Name)
 	if err != nil || v == nil {
-		return nil, err
+		return value.Null, err
 	}
-	v = value{v, cmp.Or(t, u.t)}.convert(env, u.t)
-	return v, env.takeRefusal()
+	converted := datum{row.Unbox(v), cmp.Or(t, u.t)}.convert(env, u.t)
+	return converted, env.takeRefusal()
 }
 
 func (u *UserVariable) Type() sql.Type           { return u.t }
@@ -197,25 +198,31 @@ func (b *Builder) WidenVariables() bool {
 // Result returns what the assignment evaluates to, without its effect.
 func (a *AssignVariable) Result() Expr { return coerce(a.Value, a.t) }
 
-func (a *AssignVariable) Eval(env *Env) (any, error) {
+func (a *AssignVariable) Eval(env *Env) (value.Value, error) {
 	v, err := a.Value.Eval(env)
 	if err == nil {
-		v, err = fetch(env, v) // the variable outlives the transaction that can read it
+		v, err = fetch(env, v, a.Value.Type()) // the variable outlives the transaction that can read it
 	}
-	if err == nil && kindOf(a.Value.Type()) == kindJSON && v != nil {
-		v, err = Text(env, v, types.JSON)
+	if err == nil && kindOf(a.Value.Type()) == kindJSON && !v.IsNull() {
+		var text string
+		text, err = Text(env, v, types.JSON)
+		v = value.Text(text)
 	}
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	t := a.t
-	if v != nil {
-		v = value{v, a.Value.Type()}.convert(env, t)
+	if !v.IsNull() {
+		v = datum{v, a.Value.Type()}.convert(env, t)
 	}
-	if d, ok := v.(*apd.Decimal); ok { // it keeps the places that a quotient hides
-		t = decimalType(maxPrecision, ownPlaces(d, t), false)
+	if v.Form() == value.FormDecimal { // it keeps the places that a quotient hides
+		t = decimalType(maxPrecision, ownPlaces(v, t), false)
 	}
-	return v, env.Ctx.SetUserVariable(env.Ctx, a.Name, v, t)
+	boxed, err := row.Box(env.Ctx, t, detached(v))
+	if err != nil {
+		return value.Null, err
+	}
+	return v, env.Ctx.SetUserVariable(env.Ctx, a.Name, boxed, t)
 }
 
 func (a *AssignVariable) Type() sql.Type   { return a.t }
@@ -278,12 +285,12 @@ func SystemValue(ctx *sql.Context, name string, global bool) (any, error) {
 	return v, nil
 }
 
-func (s *SystemVariable) Eval(env *Env) (any, error) {
+func (s *SystemVariable) Eval(env *Env) (value.Value, error) {
 	v, err := SystemValue(env.Ctx, s.Name, s.Global)
 	if err != nil || v == nil {
-		return nil, err
+		return value.Null, err
 	}
-	return value{v, types.Null}.convert(env, s.t), nil
+	return scalarOf(v).convert(env, s.t), nil
 }
 
 func (s *SystemVariable) Type() sql.Type             { return s.t }

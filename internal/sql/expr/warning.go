@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // MaxWarnings is how many warnings a session keeps. It is MySQL's default max_error_count.
@@ -61,7 +62,9 @@ func (env *Env) warn(number int, format string, args ...any) {
 	}
 	i := slices.IndexFunc(strictCodes, func(code sqlerr.Code) bool { return code.Number == number })
 	if i >= 0 && env.Doubting && sql.LoadSqlMode(env.Ctx).Strict() {
-		env.doubt = cmp.Or(env.doubt, newDoubt(i, fmt.Sprintf(format, args...)))
+		if env.doubt.IsNull() {
+			env.doubt = newDoubt(i, fmt.Sprintf(format, args...))
+		}
 		return
 	} else if i >= 0 && env.badValue == nil {
 		env.badValue = strictCodes[i].New(format, args...)
@@ -92,7 +95,7 @@ func Strictly(e Expr) Expr { return &strict{e} }
 func (s *strict) Children() []Expr                  { return []Expr{s.Expr} }
 func (s *strict) WithChildren(children []Expr) Expr { return &strict{children[0]} }
 
-func (s *strict) Eval(env *Env) (any, error) {
+func (s *strict) Eval(env *Env) (value.Value, error) {
 	env.badValue = nil
 	v, err := s.Expr.Eval(env)
 	return v, cmp.Or(err, StrictError(env))
@@ -119,33 +122,35 @@ func HoldsOrBlames(env *Env, condition Expr, blame func() error) (bool, error) {
 }
 
 // EvalOrDoubt is Eval, but in strict mode a bad value gives a doubt in place of its warning. A row can carry that like a column's value.
-func EvalOrDoubt(env *Env, e Expr) (v, doubt any, err error) {
+func EvalOrDoubt(env *Env, e Expr) (v, doubt value.Value, err error) {
 	outer, wasDoubting := env.doubt, env.Doubting
-	env.doubt, env.Doubting = nil, true
+	env.doubt, env.Doubting = value.Null, true
 	v, err = e.Eval(env)
 	doubt, env.doubt, env.Doubting = env.doubt, outer, wasDoubting
 	return v, doubt, err
 }
 
 // HoldsOrDoubts is EvalOrDoubt for a condition.
-func HoldsOrDoubts(env *Env, condition Expr) (holds bool, doubt any, err error) {
+func HoldsOrDoubts(env *Env, condition Expr) (holds bool, doubt value.Value, err error) {
 	v, doubt, err := EvalOrDoubt(env, condition)
-	return err == nil && isTrue(v), doubt, err
+	return err == nil && IsTrue(v), doubt, err
 }
 
 // evalForAllRows evaluates a constant that is then kept. A bad value in it is no one row's.
-func evalForAllRows(env *Env, e Expr) (any, error) {
+func evalForAllRows(env *Env, e Expr) (value.Value, error) {
 	defer func(was bool) { env.Doubting = was }(env.Doubting)
 	env.Doubting = false
 	return e.Eval(env)
 }
 
 // newDoubt returns a letter for one of the strictCodes, followed by its message.
-func newDoubt(code int, message string) any { return string(rune('a'+code)) + message }
+func newDoubt(code int, message string) value.Value {
+	return value.Text(string(rune('a'+code)) + message)
+}
 
 // ErrorOfDoubt returns the error with which a write fails if it selects a row in doubt.
-func ErrorOfDoubt(doubt any) error {
-	text := doubt.(string)
+func ErrorOfDoubt(doubt value.Value) error {
+	text := doubt.Text()
 	return strictCodes[text[0]-'a'].New("%s", text[1:])
 }
 

@@ -15,7 +15,9 @@ import (
 	"github.com/varvedb/varve/internal/sql/lockclaim"
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -67,7 +69,7 @@ type arguments struct {
 	seconds  float64
 }
 
-func (f lockFunction) call(a *expr.Arguments) any {
+func (f lockFunction) call(a *expr.Arguments) value.Value {
 	ctx := a.Env.Ctx
 	l := ctx.Session.(Session).Locks()
 	if l.Borrowed { // in stored code, which the router cannot see
@@ -97,7 +99,7 @@ func (f lockFunction) call(a *expr.Arguments) any {
 	if err != nil {
 		return a.Fail(err)
 	}
-	return v
+	return row.Unbox(v)
 }
 
 // findHome returns the home of a named lock, or has the statement sent to the node that owns it. Outside a cluster

@@ -1,11 +1,13 @@
 package optimize
 
 import (
+	"context"
 	"math"
 	"slices"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -103,8 +105,9 @@ func soughtBy(terms []*term, ordinal int) []any {
 		}
 		var values []any
 		for _, p := range t.points {
-			if value, ok := expr.Constant(p.Value); ok {
-				values = append(values, value)
+			if v, ok := expr.Constant(p.Value); ok {
+				boxed, _ := row.Box(context.Background(), p.Value.Type(), v)
+				values = append(values, boxed)
 			}
 		}
 		if len(values) > 0 && len(values) == len(t.points) {

@@ -3,13 +3,13 @@ package optimize
 import (
 	"math"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // estimator guesses numbers of rows, and remembers the facts that its guesses rest on.
@@ -196,11 +196,11 @@ func (o *optimizer) sampleOf(e expr.Expr) float64 {
 	return value
 }
 
-func asNumber(v any) float64 {
-	switch v := reflect.ValueOf(v); {
-	case v.CanInt():
+func asNumber(v value.Value) float64 {
+	switch v.Form() {
+	case value.FormInt:
 		return float64(v.Int())
-	case v.CanUint():
+	case value.FormUint:
 		return float64(v.Uint())
 	}
 	return 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // This file turns conditions into ranges of an index. It relies on the promise of package expr that
@@ -292,7 +293,10 @@ func (p *termParser) like(c *expr.Like) *term {
 	}
 	t.low, t.high, t.exact = []plan.Bound{{Value: low, Inclusive: true}}, []plan.Bound{{Value: high, Inclusive: true}}, false
 	if pattern, ok := c.Pattern.(*expr.Param); ok {
-		text, _ := pattern.Sample.(string)
+		text := ""
+		if pattern.Sample.Form() == value.FormBytes && !types.IsBinaryType(pattern.T) {
+			text = pattern.Sample.Text()
+		}
 		t.vague = strings.HasPrefix(text, "%") || strings.HasPrefix(text, "_")
 	}
 	return t

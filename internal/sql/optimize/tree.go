@@ -8,6 +8,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -107,7 +108,7 @@ func withFilter(n plan.Node, conditions []expr.Expr) plan.Node {
 }
 
 func limitOne(n plan.Node) plan.Node {
-	return &plan.Limit{Input: n, Count: &expr.Literal{Value: int64(1), T: types.Int64}}
+	return &plan.Limit{Input: n, Count: &expr.Literal{Value: value.Int(1), T: types.Int64}}
 }
 
 // oneRow is the left side of a join that has nothing before it.

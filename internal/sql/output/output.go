@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
@@ -115,48 +116,45 @@ func (o *Buffer) AddResultSets(ctx *sql.Context, r procedure.Result) error {
 
 // AddResults adds the row that a plan has just yielded.
 func (o *Buffer) AddResults(env *expr.Env, results []plan.Result) error {
-	if !o.options.WireOnly {
-		return o.add(env, RowOf(env, results))
+	boxed, err := RowOf(env, results)
+	if err != nil {
+		return err
 	}
-	var few [8]any
-	return o.encode(env, appendResults(few[:0], env, results))
+	return o.add(env, boxed)
 }
 
 // RowOf returns the row that a plan has just yielded.
-func RowOf(env *expr.Env, results []plan.Result) sql.Row {
-	return appendResults(make(sql.Row, 0, len(results)), env, results)
-}
-
-func appendResults(row sql.Row, env *expr.Env, results []plan.Result) sql.Row {
-	for _, result := range results {
-		row = append(row, env.Columns[result.Value.ID])
+func RowOf(env *expr.Env, results []plan.Result) (_ sql.Row, err error) {
+	boxed := make(sql.Row, len(results))
+	for i := 0; i < len(results) && err == nil; i++ {
+		boxed[i], err = row.Box(env.Ctx, results[i].Value.T, env.Columns[results[i].Value.ID])
 	}
-	return row
+	return boxed, err
 }
 
 // add keeps the row that it is given.
-func (o *Buffer) add(env *expr.Env, row sql.Row) error {
-	err := o.encode(env, row)
+func (o *Buffer) add(env *expr.Env, boxed sql.Row) error {
+	err := o.encode(env, boxed)
 	if !o.options.WireOnly {
-		o.Batch.Rows = append(o.Batch.Rows, row)
+		o.Batch.Rows = append(o.Batch.Rows, boxed)
 	}
 	return err
 }
 
 // encode fetches a row's large values, while its transaction is there to read them, and adds it in the wire's form.
-func (o *Buffer) encode(env *expr.Env, row sql.Row) error {
+func (o *Buffer) encode(env *expr.Env, boxed sql.Row) error {
 	const wireBytes = 24
 	if err := o.makeRoom(env.Ctx); err != nil {
 		return err
 	}
-	values := make([]sqltypes.Value, len(row))
+	values := make([]sqltypes.Value, len(boxed))
 	for i, column := range o.Batch.Schema {
 		var err error
-		if row[i], err = sql.UnwrapAny(env.Ctx, row[i]); err == nil {
-			err = o.reserved.Add(env.Ctx, wireBytes+expr.ValueBytes(row[i]))
+		if boxed[i], err = sql.UnwrapAny(env.Ctx, boxed[i]); err == nil {
+			err = o.reserved.Add(env.Ctx, wireBytes+expr.BoxedBytes(boxed[i]))
 		}
-		if err == nil && row[i] != nil && !o.options.Unencoded {
-			values[i], err = expr.Encode(env, row[i], column.Type)
+		if err == nil && boxed[i] != nil && !o.options.Unencoded {
+			values[i], err = expr.Encode(env, row.Unbox(boxed[i]), column.Type)
 			if field := o.Batch.Wire.Fields[i]; !sqltypes.IsFloat(field.Type) { // see ShowFloats
 				values[i] = padded(values[i], field)
 			}

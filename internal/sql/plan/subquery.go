@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // SubqueryKind is how a subquery's rows make a value.
@@ -32,10 +33,12 @@ type Subquery struct {
 
 // Executor is what a Subquery needs of expr.Env.Executor.
 type Executor interface {
-	Subquery(env *expr.Env, s *Subquery) (any, error)
+	Subquery(env *expr.Env, s *Subquery) (value.Value, error)
 }
 
-func (s *Subquery) Eval(env *expr.Env) (any, error) { return env.Executor.(Executor).Subquery(env, s) }
+func (s *Subquery) Eval(env *expr.Env) (value.Value, error) {
+	return env.Executor.(Executor).Subquery(env, s)
+}
 
 func (s *Subquery) Type() sql.Type {
 	if s.Kind == Scalar {

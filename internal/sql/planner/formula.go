@@ -8,6 +8,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
 
@@ -37,7 +39,7 @@ func (pl *Planner) Formula(q *Query, in procedure.Variables) *Formula {
 	for _, local := range q.locals {
 		f.variables = append(f.variables, in.Find(local.qualifier, local.name))
 	}
-	f.env.Params = make([]any, len(f.variables))
+	f.env.Params = make([]value.Value, len(f.variables))
 	return f
 }
 
@@ -50,7 +52,7 @@ func (f *Formula) CallsFunctions() bool { return f.query.database != nil }
 // Holds reports whether the plan is right for the values and the settings that there are now.
 func (f *Formula) Holds(ctx *sql.Context) bool {
 	for i, v := range f.variables {
-		if !f.query.Params[i].Admits(v.Value) {
+		if !f.query.Params[i].Admits(row.Unbox(v.Value)) {
 			return false
 		}
 	}
@@ -62,13 +64,13 @@ func (f *Formula) Evaluate(ctx *sql.Context, toStore bool) (any, error) {
 	env := &f.env
 	env.Ctx = ctx
 	for i, v := range f.variables {
-		env.Params[i] = v.Value
+		env.Params[i] = row.Unbox(v.Value)
 	}
-	value, err := f.value.Eval(env)
+	result, err := expr.EvalBoxed(env, f.value)
 	if err == nil && toStore {
 		err = expr.StrictError(env)
 	}
 	clear(env.Params)
 	env.Reset(nil)
-	return value, err
+	return result, err
 }

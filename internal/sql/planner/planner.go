@@ -26,8 +26,10 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -39,7 +41,7 @@ type source struct {
 	stored   bool // it is part of a view or a trigger that is being made
 	prepared bool // see parse.Statement.IsPrepared
 
-	values       []any // of its placeholders
+	values       []value.Value // of its placeholders
 	types        []sql.Type
 	valueFor     sql.Type            // see bind.Options
 	placeholders []expr.Placeholder  // nil, until a prepared statement has been bound once
@@ -176,12 +178,12 @@ func (pl *Planner) planKey() planKey {
 }
 
 // Arguments returns the values of a request's placeholders.
-func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []any, types []sql.Type, err error) {
+func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []value.Value, types []sql.Type, err error) {
 	n := in.Statement.Params
 	if !in.Describe && len(in.Args)+len(in.Using) != n {
 		return nil, nil, sqlerr.WrongArguments.New("Incorrect arguments to EXECUTE: the statement takes %d", n)
 	}
-	values, types = make([]any, n), make([]sql.Type, n)
+	values, types = make([]value.Value, n), make([]sql.Type, n)
 	build := expr.Builder{Ctx: ctx}
 	if st := in.Statement; st.IsPrepared() && st.Collation().CharacterSet() == pl.Vars.Collation().CharacterSet() { // or their bytes would change
 		build.Collation = st.Collation()
@@ -189,10 +191,11 @@ func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []any, types [
 	for i := 0; i < n && err == nil; i++ {
 		switch {
 		case in.Describe:
-			values[i], types[i] = "0", pl.Vars.TextType // a string can stand for anything
+			values[i], types[i] = value.Text("0"), pl.Vars.TextType // a string can stand for anything
 		case in.Using != nil:
-			types[i], values[i], err = ctx.GetUserVariable(ctx, in.Using[i])
-			types[i] = build.ForPlaceholder(typeOrNull(types[i]))
+			var boxed any
+			types[i], boxed, err = ctx.GetUserVariable(ctx, in.Using[i])
+			values[i], types[i] = row.Unbox(boxed), build.ForPlaceholder(typeOrNull(types[i]))
 		default:
 			values[i], types[i], err = build.Argument(in.Args[i])
 		}
@@ -288,7 +291,7 @@ func (pl *Planner) makePlan(ctx *sql.Context, src source) (*Query, *expr.Env, er
 	}
 	for _, p := range q.Params {
 		if !p.Pinned { // it may be an image, and is another client's business
-			p.Sample = nil
+			p.Sample = value.Null
 		}
 	}
 	return q, env, nil
@@ -325,7 +328,7 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 			}
 			if !slices.Contains(q.locals, local) {
 				q.locals = append(q.locals, local)
-				params = append(params, &expr.Param{Index: len(params), T: v.Type, OfRoutine: true, Padding: v.Padding, Null: true, Sample: v.Value})
+				params = append(params, &expr.Param{Index: len(params), T: v.Type, OfRoutine: true, Padding: v.Padding, Null: true, Sample: row.Unbox(v.Value)})
 			}
 			return params[len(src.values)+slices.Index(q.locals, local)]
 		}
@@ -361,7 +364,7 @@ func (src *source) params() (all []*expr.Param) {
 		src.placeholders = make([]expr.Placeholder, len(src.values))
 	}
 	for i, v := range src.values {
-		all = append(all, &expr.Param{Index: i, T: src.types[i], Null: v == nil || src.key.describe, Sample: v})
+		all = append(all, &expr.Param{Index: i, T: src.types[i], Null: v.IsNull() || src.key.describe, Sample: v})
 		if src.prepared {
 			all[i].Placeholder = &src.placeholders[i]
 		}

@@ -13,7 +13,9 @@ import (
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Query is a SELECT or a write that is ready to run. It is immutable, and sessions share it.
@@ -49,7 +51,7 @@ type Query struct {
 type localName struct{ qualifier, name string }
 
 // takes returns the values of all the plan's parameters, if it was made for such values, and such user variables.
-func (q *Query) takes(ctx *sql.Context, src source) (params []any, ok bool) {
+func (q *Query) takes(ctx *sql.Context, src source) (params []value.Value, ok bool) {
 	if !q.suitsVariables(ctx) {
 		return nil, false
 	}
@@ -65,7 +67,7 @@ func (q *Query) takes(ctx *sql.Context, src source) (params []any, ok bool) {
 			if v == nil || v.Padding != p.Padding {
 				return nil, false
 			}
-			params, t = append(params, v.Value), v.Type
+			params, t = append(params, row.Unbox(v.Value)), v.Type
 		}
 		v, changed, ok := p.Takes(ctx, params[i], t)
 		if !ok {

@@ -320,7 +320,7 @@ func (c *call) text(s *scope, e *sqlparser.Expr) (text string, isNull bool, _ er
 	if err != nil || v.Value == nil {
 		return "", true, err
 	}
-	text, err = expr.Text(c.env(c.ctx), v.take(), v.Type)
+	text, err = expr.TextBoxed(c.env(c.ctx), v.take(), v.Type)
 	return text, false, err
 }
 

@@ -57,7 +57,7 @@ func (c *call) getDiagnostics(s *scope, st *parse.GetDiagnostics) (err error) {
 			item.Type = types.Int64
 		}
 		if to := s.Find("", st.Items[i].Variable); to != nil { // what does not fit is cut, with no warning
-			item.Value, _ = expr.Store(c.env(c.ctx).Quiet(), item.Value, item.Type, to.Type)
+			item.Value, _ = expr.StoreBoxed(c.env(c.ctx).Quiet(), item.Value, item.Type, to.Type)
 			item.Type = to.Type
 		}
 		err = Assign(c.ctx, s, st.Items[i].Variable, item)

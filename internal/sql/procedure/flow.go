@@ -4,8 +4,11 @@ import (
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // jump is how LEAVE, ITERATE and an EXIT handler pass the statements between them and their target.
@@ -117,26 +120,26 @@ func (c *call) literal(s *scope, e *sqlparser.Expr) (expr.Literal, error) {
 	if err != nil {
 		return expr.Literal{}, err
 	}
-	return expr.Literal{Value: v.take(), T: v.Type}, c.raiseWarning(s)
+	return expr.Literal{Value: row.Unbox(v.take()), T: v.Type}, c.raiseWarning(s)
 }
 
 // holds tests a condition or, given an operand, whether that equals e.
 func (c *call) holds(s *scope, operand expr.Expr, e *sqlparser.Expr) (_ bool, err error) {
-	value := &c.tested
-	if *value, err = c.literal(s, e); err != nil {
+	tested := &c.tested
+	if *tested, err = c.literal(s, e); err != nil {
 		return false, err
 	}
 	var condition expr.Expr
 	if operand == nil {
-		condition, err = expr.Condition(value)
+		condition, err = expr.Condition(tested)
 	} else {
-		condition, err = (&expr.Builder{Ctx: c.ctx}).Compare(expr.Equal, operand, value)
+		condition, err = (&expr.Builder{Ctx: c.ctx}).Compare(expr.Equal, operand, tested)
 	}
 	if err != nil {
 		return false, err
 	}
 	holds, err := expr.Holds(c.env(c.ctx), condition)
-	value.Value = nil
+	tested.Value = value.Null
 	return holds, err
 }
 

@@ -15,7 +15,7 @@ const (
 // ChargeFor returns the working memory that a variable takes for a value. A small value takes none, so that a handler
 // can set a flag or a message after memory has run out. A call that has many variables pays for those in reserve.
 func ChargeFor(value any) int64 {
-	if bytes := expr.ValueBytes(value); bytes > smallBytes {
+	if bytes := expr.BoxedBytes(value); bytes > smallBytes {
 		return bytes
 	}
 	return 0

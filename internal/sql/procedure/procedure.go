@@ -18,6 +18,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -136,7 +137,7 @@ func (c *call) pass(parameters *scope, spec *sqlparser.ProcedureSpec, args []Var
 // Assign sets a user variable, if name begins with @, or else one of a routine's, which may be nil.
 func Assign(ctx *sql.Context, in Variables, name string, from Variable) error {
 	if name, isUsers := strings.CutPrefix(name, "@"); isUsers {
-		assignment, err := (&expr.Builder{Ctx: ctx}).AssignVariable(strings.Trim(name, "`"), &expr.Literal{Value: from.Value, T: from.Type})
+		assignment, err := (&expr.Builder{Ctx: ctx}).AssignVariable(strings.Trim(name, "`"), &expr.Literal{Value: row.Unbox(from.Value), T: from.Type})
 		if err == nil {
 			_, err = assignment.Eval(&expr.Env{Ctx: ctx})
 		}

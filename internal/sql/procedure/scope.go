@@ -6,8 +6,10 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/row"
 )
 
 // scope is what the latest run of a block has declared. Names are in lower case.
@@ -105,8 +107,8 @@ type Variable struct {
 // set converts a value as for a column.
 func (v *Variable) set(ctx *sql.Context, from *Variable) error {
 	env := v.owner.env(ctx)
-	exact, t := from.Padding.Assigned(from.Value, from.Type, v.Type)
-	value, err := v.bounds.Store(env, exact, t, v.Type)
+	exact, t := from.Padding.Assigned(row.Unbox(from.Value), from.Type, v.Type)
+	stored, err := v.bounds.Store(env, exact, t, v.Type)
 	if misfit, ok := err.(*expr.Misfit); ok {
 		if sql.LoadSqlMode(ctx).Strict() {
 			return v.failed(misfit.At(v.name, 1))
@@ -115,13 +117,17 @@ func (v *Variable) set(ctx *sql.Context, from *Variable) error {
 	} else if err != nil {
 		return v.failed(err)
 	} else {
-		expr.NoteRounding(env, exact, t, value, v.name, 1)
+		expr.NoteRounding(env, exact, t, stored, v.name, 1)
 	}
-	bytes := ChargeFor(value)
+	boxed, err := row.Box(ctx, v.Type, stored)
+	if err != nil {
+		return v.failed(err)
+	}
+	bytes := ChargeFor(boxed)
 	if err := v.owner.memory.replace(ctx, v.bytes, bytes); err != nil {
 		return v.failed(err)
 	}
-	v.Value, v.assigned, v.bytes = value, true, bytes
+	v.Value, v.assigned, v.bytes = boxed, true, bytes
 	return nil
 }
 

@@ -8,7 +8,9 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/value"
 )
 
@@ -25,6 +27,8 @@ func Unbox(v any) value.Value {
 		return value.Bool(v)
 	case int:
 		return value.Int(int64(v))
+	case uint:
+		return value.Uint(uint64(v))
 	case float32:
 		return value.Float(float64(v))
 	case float64:
@@ -42,7 +46,9 @@ func Unbox(v any) value.Value {
 	case *Unparsed:
 		return value.Bytes(v.stored)
 	case interface{ blob() *large }:
-		return value.InBlob(v.blob().ref, v.blob().blobs)
+		return value.InBlob(v.blob().ref, v.blob())
+	case types.JSONDocument:
+		return Document(v.Val)
 	case sql.JSONWrapper:
 		return value.Parsed(boxedDocument{v})
 	case types.GeometryValue:
@@ -67,21 +73,18 @@ func (d boxedDocument) Stored(ctx context.Context) ([]byte, error) {
 	return formatJSON(ctx, d.JSONWrapper)
 }
 
-// Box returns a value in the Go type that a Decoder gives to a column of type t. The result borrows nothing.
+// Box returns a value in the Go type that a Decoder gives to a column of type t. It borrows the bytes of a string.
 // It fails only if a document or a geometry is malformed.
 func Box(ctx context.Context, t sql.Type, v value.Value) (any, error) {
-	k := kinds[t.Type()]
 	switch v.Form() {
 	case value.FormNull:
 		return nil, nil
-	case value.FormInt:
-		return k.fromNumber(v.Int()), nil
-	case value.FormUint:
-		return k.fromNumber(int64(v.Uint())), nil
+	case value.FormInt, value.FormUint:
+		return boxInteger(kinds[t.Type()], v), nil
 	case value.FormDecimal:
 		return v.Wide(), nil
 	case value.FormFloat:
-		if k == kindFloat32 {
+		if t.Type() == sqltypes.Float32 {
 			return float32(v.Float()), nil
 		}
 		return v.Float(), nil
@@ -90,15 +93,52 @@ func Box(ctx context.Context, t sql.Type, v value.Value) (any, error) {
 	case value.FormDuration:
 		return types.Timespan(v.Micros()), nil
 	case value.FormBlob:
-		return k.fromBlob(v.Blob().Ref, v.Blob().Source), nil
+		return kinds[t.Type()].wrap(largeOf(v)), nil
 	case value.FormDocument:
-		if d, ok := v.Document().(boxedDocument); ok {
-			return d.JSONWrapper, nil
+		doc, err := Parse(ctx, v)
+		return types.JSONDocument{Val: doc}, err
+	}
+	switch k := kinds[t.Type()]; k {
+	case kindString:
+		return v.Text(), nil
+	case kindJSON:
+		doc, err := Parse(ctx, v)
+		return types.JSONDocument{Val: doc}, err
+	case kindGeometry:
+		return parseGeometry(ctx, v.Bytes())
+	}
+	return v.Bytes(), nil
+}
+
+// boxInteger takes a wider Go type than the kind's if it must.
+func boxInteger(k kind, v value.Value) any {
+	if units, _, ok := v.Scaled(); ok && k != unknown && k <= kindUint64 && (units >= 0 || k < kindUint8) {
+		boxed := k.fromNumber(units)
+		if _, kept := toNumber(boxed); kept == units {
+			return boxed
 		}
 	}
-	v, err := v.Fetch(ctx)
-	if err != nil {
-		return nil, err
+	if v.Form() == value.FormUint {
+		return v.Uint()
 	}
-	return k.fromBytes(ctx, v.Bytes())
+	return v.Int()
+}
+
+// BlobReader lets a large value be the Source of its own value.Blob, which so keeps its place in a ReadAhead.
+func (l *large) BlobReader(base.BlobRef) base.ChunkReader { return l.fetch }
+
+func largeOf(v value.Value) *large {
+	blob := v.Blob()
+	if l, ok := blob.Source.(*large); ok {
+		return l
+	}
+	return &large{ref: blob.Ref, blobs: blob.Source, fetch: blob.Read}
+}
+
+// Fetch reads a value of FormBlob, once the session has room for it.
+func Fetch(ctx context.Context, v value.Value) ([]byte, error) { return largeOf(v).read(ctx) }
+
+// Slice is Fetch for a part of the value.
+func Slice(ctx context.Context, v value.Value, wanted Extent) ([]byte, error) {
+	return largeBytes{largeOf(v)}.Slice(ctx, wanted)
 }

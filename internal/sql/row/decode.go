@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
@@ -80,6 +81,16 @@ func (d *Decoder) DecodeInto(ctx context.Context, r sql.Row, data []byte, refs [
 	}
 	return nil
 }
+
+// UnboxInto moves the decoder's columns from a boxed row to an unboxed one.
+func (d *Decoder) UnboxInto(dst []value.Value, r sql.Row) {
+	for _, position := range d.positions {
+		dst[position] = Unbox(r[position])
+	}
+}
+
+// Width returns the length of the decoder's rows.
+func (d *Decoder) Width() int { return d.width }
 
 // SetInteger puts into r a value that came from a key, if the column is wanted.
 func (d *Decoder) SetInteger(r sql.Row, id ColumnID, n uint64, null bool) {

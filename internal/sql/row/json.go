@@ -95,12 +95,6 @@ func withExponent(v any) any {
 	return json.RawMessage(strings.Replace(strconv.FormatFloat(v.(float64), 'e', -1, 64), "+", "", 1))
 }
 
-// textOf returns a stored document as a client sees it.
-func textOf(stored []byte) []byte {
-	text, _, _ := bytes.Cut(stored, []byte{endOfText})
-	return text
-}
-
 // WithoutTypes returns a value as it would be read back if documents were stored as plain text, as they were
 // in release 0.1.0. Then a zero has no sign either, as that release would drop it from
 // the entry of an index. It returns false if that is the value itself.
@@ -117,7 +111,7 @@ func WithoutTypes(ctx context.Context, v any) (_ any, changed bool, err error) {
 	})
 	stored, err := formatJSON(ctx, doc)
 	if err == nil {
-		doc, err = ParseJSON(textOf(stored))
+		doc, err = ParseJSON(TextOf(stored))
 	}
 	return doc, true, err
 }

@@ -18,7 +18,7 @@ func TestStoredTypesOfADocument(t *testing.T) {
 		"aa": document.Typed{Type: document.Date, Value: "2027-01-04"},
 		"b":  []any{document.Typed{Type: document.Unsigned, Value: uint64(7)}, "x", document.Typed{Type: document.Decimal, Value: apd.New(150, -2)}},
 	}}
-	if got, err := formatJSON(t.Context(), doc); string(got) != stored || string(textOf(got)) != text {
+	if got, err := formatJSON(t.Context(), doc); string(got) != stored || string(TextOf(got)) != text {
 		t.Fatalf("stored as %q (%v)", got, err)
 	}
 	read, err := ParseJSON([]byte(stored))

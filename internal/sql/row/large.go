@@ -53,7 +53,10 @@ type large struct {
 }
 
 func (k kind) fromBlob(ref base.BlobRef, blobs Blobs) any {
-	l := &large{ref: ref, blobs: blobs, fetch: blobs.BlobReader(ref)}
+	return k.wrap(&large{ref: ref, blobs: blobs, fetch: blobs.BlobReader(ref)})
+}
+
+func (k kind) wrap(l *large) any {
 	switch k {
 	case kindString:
 		return largeString{l}
@@ -129,12 +132,7 @@ func (largeBytes) IsExactLength() bool                          { return true }
 func (v largeBytes) Unwrap(ctx context.Context) ([]byte, error) { return v.read(ctx) }
 func (v largeBytes) UnwrapAny(ctx context.Context) (any, error) { return v.Unwrap(ctx) }
 
-// Sliceable is a large binary value, of which a part can be had without the rest.
-type Sliceable interface {
-	Slice(context.Context, Extent) ([]byte, error)
-}
-
-// Slice implements Sliceable. A small part is copied, or it would pin its chunks.
+// Slice reads only the chunks that hold a part of the value. A small part is copied, or it would pin its chunks.
 func (v largeBytes) Slice(ctx context.Context, wanted Extent) ([]byte, error) {
 	part, err := v.readExtent(ctx, wanted)
 	if len(part) < base.ChunkBytes {
@@ -166,7 +164,7 @@ func (largeJSON) IsExactLength() bool { return false }
 
 func (v largeJSON) GetBytes(ctx context.Context) ([]byte, error) {
 	stored, err := v.read(ctx)
-	return textOf(stored), err
+	return TextOf(stored), err
 }
 
 // Clone need not copy: every call of ToInterface parses afresh.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Packer writes values of any type as bytes, and reads them back exactly as they were, for a
@@ -149,4 +150,13 @@ func (p *Packer) Read(in *codec.Reader) any {
 	default:
 		return k.fromNumber(readSigned(in))
 	}
+}
+
+// AppendValue is Append for an unboxed value.
+func (p *Packer) AppendValue(dst []byte, v value.Value) []byte {
+	if u := UnparsedOf(v); u != nil {
+		v = value.Bytes(u.stored)
+	}
+	boxed, _ := Box(context.Background(), types.Null, v) // which has nothing to parse, without a type
+	return p.Append(dst, boxed)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 const (
@@ -52,8 +53,11 @@ type startedRead struct {
 }
 
 // Add notes the column's next value, which need not be large. It takes the value over from the ReadAhead of an earlier operator.
-func (a *ReadAhead) Add(v any) {
-	if l := asLarge(v); l != nil && (l.ahead == nil || l.ahead.ReadAhead != a) {
+func (a *ReadAhead) Add(v value.Value) {
+	if v.Form() != value.FormBlob {
+		return
+	}
+	if l := largeOf(v); l.ahead == nil || l.ahead.ReadAhead != a {
 		if _, ok := l.blobs.(readStarter); ok {
 			l.ahead = &upcoming{ReadAhead: a, value: l, place: len(a.values)}
 			a.values = append(a.values, l.ahead)

@@ -21,14 +21,6 @@ type Unparsed struct {
 // Text returns about what a client would see.
 func (u *Unparsed) Text() []byte { return u.stored }
 
-// Parsed returns v, or its document if it is Unparsed.
-func Parsed(ctx context.Context, v any) (any, error) {
-	if u, ok := v.(*Unparsed); ok {
-		return u.parse(ctx)
-	}
-	return v, nil
-}
-
 func (u *Unparsed) parse(ctx context.Context) (any, error) {
 	if u.parsed == nil {
 		doc, err := ParseJSON(u.stored)

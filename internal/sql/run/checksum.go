@@ -66,7 +66,13 @@ func (r *queryRunner) checksum(ctx *sql.Context, database, name string, quick bo
 	} else if err := sum.Expect(q.Schema); err != nil {
 		return nil, err
 	}
-	err = r.execute(q, env, func() error { return sum.Add(env.Ctx, output.RowOf(env, q.Results)) })
+	err = r.execute(q, env, func() error {
+		r, err := output.RowOf(env, q.Results)
+		if err != nil {
+			return err
+		}
+		return sum.Add(env.Ctx, r)
+	})
 	return int64(sum.Sum), err
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/output"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -101,7 +102,8 @@ func (a *administrator) commandArguments(ctx *sql.Context, req *Request, command
 			if number < 1 || number > len(bound) {
 				return nil, wrong
 			}
-			converted, _, err := types.LongText.Convert(ctx, bound[number-1])
+			boxed, _ := row.Box(ctx, types.LongText, bound[number-1])
+			converted, _, err := types.LongText.Convert(ctx, boxed)
 			if text, ok = converted.(string); err != nil || !ok {
 				return nil, wrong
 			}

@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -148,7 +149,10 @@ func (h *routineHost) arguments(ctx *sql.Context, req *Request, ast *sqlparser.C
 			return nil, errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
 		}
 		if n := parse.Placeholder(ast.Params[i]); 0 < n && n <= len(values) { // as most are, and they need no plan
-			args[i] = procedure.Variable{Value: values[n-1], Type: types[n-1], Padding: expr.Padding{Exact: true}}
+			args[i] = procedure.Variable{Type: types[n-1], Padding: expr.Padding{Exact: true}}
+			if args[i].Value, err = row.Box(ctx, types[n-1], values[n-1]); err != nil {
+				return nil, err
+			}
 		} else if args[i], _, err = h.queries.evaluateVariable(ctx, forParameter(req, p), &ast.Params[i], req.Statement.IsPrepared()); err != nil {
 			return nil, err
 		}
@@ -361,7 +365,7 @@ func (h *routineHost) Retain(ctx *sql.Context, set procedure.Result) error {
 	bytes := int64(perColumn * len(set.Schema))
 	for _, row := range set.Rows {
 		for _, v := range row {
-			bytes += perValue + expr.ValueBytes(v)
+			bytes += perValue + expr.BoxedBytes(v)
 		}
 	}
 	return h.memory.Hold(ctx, bytes)

@@ -187,7 +187,10 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 		if several = row != nil; several {
 			return sql.ErrMoreThanOneRow.New()
 		}
-		row = output.RowOf(env, q.Results)
+		var err error
+		if row, err = output.RowOf(env, q.Results); err != nil {
+			return err
+		}
 		reserved := r.memory.Reserve() // until the variables are charged for them
 		defer reserved.Release()
 		for i := range row {
@@ -235,8 +238,10 @@ func (r *queryRunner) evaluateVariable(ctx *sql.Context, in *planner.Input, e *s
 	if err != nil {
 		return v, nil, err
 	}
-	err = r.execute(q, env, func() error {
-		v.Value = env.Columns[q.Results[0].Value.ID]
+	err = r.execute(q, env, func() (err error) {
+		if v.Value, err = expr.EvalBoxed(env, q.Results[0].Value); err != nil {
+			return err
+		}
 		return r.makeLasting(env.Ctx, &v.Value)
 	})
 	if err == nil && toStore {

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/lockset"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
 
@@ -43,7 +44,7 @@ var ownFunctions = map[string]*expr.Function{}
 
 func init() {
 	all := []*expr.Function{
-		{Name: "version", Result: expr.ReturnsText(32), Traits: expr.ReadsSession, Eval: func(*expr.Arguments) any { return variable.Version }},
+		{Name: "version", Result: expr.ReturnsText(32), Traits: expr.ReadsSession, Eval: func(*expr.Arguments) value.Value { return value.Text(variable.Version) }},
 		{Name: "current_role", Result: expr.ReturnsText(4096), Traits: expr.ReadsSession, Eval: currentRole},
 		{Name: "last_commit_time", Result: expr.ReturnsText(32), Traits: expr.ReadsSession | expr.MayBeNull, Eval: lastCommitTime},
 	}
@@ -67,16 +68,18 @@ func (s *host) Origin() (user, host string, ok bool) {
 	return s.state.Client().User, host, err == nil
 }
 
-func currentRole(a *expr.Arguments) any { return sessionOf(a.Env.Ctx).access.CurrentRoles() }
+func currentRole(a *expr.Arguments) value.Value {
+	return value.Text(sessionOf(a.Env.Ctx).access.CurrentRoles())
+}
 
-func lastCommitTime(a *expr.Arguments) any {
+func lastCommitTime(a *expr.Arguments) value.Value {
 	s := sessionOf(a.Env.Ctx)
 	if err := s.CheckKept(); err != nil {
 		return a.Fail(err)
 	} else if s.tx.lastCommit.Seq != 0 {
-		return s.tx.lastCommit.Time.String()
+		return value.Text(s.tx.lastCommit.Time.String())
 	}
-	return nil
+	return value.Null
 }
 
 // IsUpgraded implements expr.Upgraded.

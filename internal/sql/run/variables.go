@@ -140,7 +140,7 @@ func (s *host) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any, er
 
 // SetUserVariable implements sql.Session.
 func (s *host) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Type) error {
-	if err := s.vars.Afford(ctx, variable.User(name), expr.ValueBytes(v)); err != nil {
+	if err := s.vars.Afford(ctx, variable.User(name), expr.BoxedBytes(v)); err != nil {
 		return err
 	}
 	if s.run.writes() {

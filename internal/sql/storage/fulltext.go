@@ -45,7 +45,7 @@ func (k fullText) texts(ctx *sql.Context, r sql.Row) (texts []string, err error)
 		case string:
 			texts[i] = v
 		default:
-			if texts[i], err = expr.Text(&expr.Env{Ctx: ctx}, v, k.table.schema[p.ordinal].Type); err != nil {
+			if texts[i], err = expr.TextBoxed(&expr.Env{Ctx: ctx}, v, k.table.schema[p.ordinal].Type); err != nil {
 				return nil, err
 			}
 		}

@@ -232,7 +232,7 @@ func quoteKeyPart(ctx *sql.Context, v any, t sql.Type, prefix int) string {
 	if _, large := v.(sql.AnyWrapper); large {
 		return "..."
 	}
-	text, _ := expr.Text(&expr.Env{Ctx: ctx}, v, t)
+	text, _ := expr.TextBoxed(&expr.Env{Ctx: ctx}, v, t)
 	length := min(cmp.Or(prefix, longest), longest)
 	if !types.IsBinaryType(t) && !types.IsBit(t) {
 		return fmt.Sprintf("%.*s", length, text)

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -42,7 +43,7 @@ func (k multiValued) entries(ctx *sql.Context, r sql.Row, locator []byte) (s ent
 	if r[ordinal] == nil {
 		return s, nil
 	}
-	elements, err := expr.Elements(&expr.Env{Ctx: ctx}, r[ordinal])
+	elements, err := expr.Elements(&expr.Env{Ctx: ctx}, row.Unbox(r[ordinal]))
 	if k.def.CastElements {
 		elements = k.withCasts(ctx, elements)
 	}
@@ -86,7 +87,7 @@ func (k multiValued) admit(ctx *sql.Context, r sql.Row) error {
 	if array == nil {
 		return nil
 	}
-	elements, err := expr.Elements(env, array)
+	elements, err := expr.Elements(env, row.Unbox(array))
 	for i := 0; i < len(elements) && err == nil; i++ {
 		err = k.admitElement(env, elements[i])
 	}
@@ -129,11 +130,11 @@ func (k multiValued) find(env *expr.Env, ranges []plan.Range) (selection, error)
 
 // elements is points for the part that is an array.
 func (p *keyPart) elements(env *expr.Env, point plan.Point) (set partSet, _ error) {
-	v, err := point.Value.Eval(env)
+	v, err := expr.EvalBoxed(env, point.Value)
 	if err != nil || v == nil {
 		return nil, err
 	}
-	elements, err := expr.Elements(env, v)
+	elements, err := expr.Elements(env, row.Unbox(v))
 	if point.All && len(elements) == 0 {
 		return anyValue, err
 	}

@@ -126,7 +126,7 @@ func (p *keyPart) instants(ctx *sql.Context, z *zone.Zone, v any) (first, last t
 func (p *keyPart) points(env *expr.Env, z *zone.Zone, points []plan.Point, ranges int) (partSet, error) {
 	set := make(partSet, 0, len(points))
 	for _, point := range points {
-		v, err := point.Value.Eval(env)
+		v, err := expr.EvalBoxed(env, point.Value)
 		switch first, last, shown, zoned := p.instants(env.Ctx, z, v); {
 		case err != nil:
 		case v == nil && point.MatchesNull:
@@ -145,7 +145,7 @@ func (p *keyPart) points(env *expr.Env, z *zone.Zone, points []plan.Point, range
 }
 
 func (p *keyPart) bound(env *expr.Env, z *zone.Zone, b plan.Bound, upper bool) (partSet, error) {
-	v, err := b.Value.Eval(env)
+	v, err := expr.EvalBoxed(env, b.Value)
 	if err != nil || v == nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -14,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -208,7 +208,7 @@ func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield f
 	ix, ctx := path.index, env.Ctx
 	key := append(make([]byte, 0, len(ix.prefix)+10*len(ix.parts)), ix.prefix...)
 	for i, points := range path.Ranges[0].Equal {
-		v, err := points[0].Value.Eval(env)
+		v, err := expr.EvalBoxed(env, points[0].Value)
 		if err != nil {
 			return err
 		}
@@ -264,15 +264,18 @@ func (r *reader) reached(ctx *sql.Context, tx *txn.Txn, selected []selection, f 
 
 // emit writes the scan's columns to env, and yields.
 func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yield func() error) (err error) {
+	var few [32]any
+	boxed := slices.Grow(few[:0], r.decoder.Width())[:r.decoder.Width()]
 	if ix := path.index; ix.isPrimary() || path.needsRows {
 		data, refs := f.value.Split()
-		err = r.decoder.DecodeInto(env.Ctx, env.Columns, data, refs, tx)
+		err = r.decoder.DecodeInto(env.Ctx, boxed, data, refs, tx)
 	} else {
-		err = ix.decodeEntry(env.Ctx, r.decoder, env.Columns, f.key, f.value)
+		err = ix.decodeEntry(env.Ctx, r.decoder, boxed, f.key, f.value)
 		if err == nil && r.scan.RowKey != 0 {
 			f.key, err = ix.rowKey(f.key, f.value)
 		}
 	}
+	r.decoder.UnboxInto(env.Columns, boxed)
 	if err == nil && r.virtual != nil {
 		err = r.computeVirtual(env, tx, f.value)
 	}
@@ -289,7 +292,7 @@ func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yie
 		if !path.point { // the key may be part of a page, which a buffered row must not pin
 			f.key = slices.Clone(f.key)
 		}
-		env.Columns[r.scan.RowKey] = f.key
+		env.Columns[r.scan.RowKey] = value.Bytes(f.key)
 	}
 	return yield()
 }
@@ -297,8 +300,8 @@ func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yie
 func (r *reader) showInZone(env *expr.Env) {
 	z := r.table.layout.zone(env.Ctx)
 	for _, id := range r.zoned {
-		if instant, ok := env.Columns[id].(time.Time); ok && z != nil {
-			env.Columns[id] = z.Show(instant)
+		if instant := env.Columns[id]; !instant.IsNull() && z != nil {
+			env.Columns[id] = value.Time(z.Show(instant.Time()))
 		}
 	}
 }

@@ -106,14 +106,17 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, rowNumber int, blo
 // convert gives a value the new type of its column.
 func (s *reshaper) convert(env *expr.Env, ordinal int, v any, rowNumber int) (any, error) {
 	source, column := s.sources[ordinal], s.to.schema[ordinal]
-	v, from, err := s.paddings[source].Altered(env, v, s.from.schema[source].Type, column.Type)
+	altered, from, err := s.paddings[source].Altered(env, row.Unbox(v), s.from.schema[source].Type, column.Type)
+	if err == nil {
+		v, err = row.Box(env.Ctx, from, altered)
+	}
 	if misfit, ok := errors.AsType[*expr.Misfit](err); ok {
 		return nil, misfit.At(column.Name, rowNumber)
 	} else if err != nil {
 		return nil, err
 	}
 	stored, misfit, err := s.to.convert(env, ordinal, v, from, rowNumber)
-	if expr.WasRounded(v, from, stored) {
+	if expr.WasRounded(row.Unbox(v), from, row.Unbox(stored)) {
 		s.roundings.add(rowNumber, ordinal)
 	}
 	return stored, cmp.Or(err, misfit)
@@ -153,7 +156,7 @@ func (s *reshaper) compute(env *expr.Env, r sql.Row, rowNumber int) (err error) 
 				return err
 			}
 			if expressions && (c.Generated != "" || s.sources[i] < 0) {
-				if _, err := env.KeepComputed(r[i]); err != nil { // for as long as env, which is this row's
+				if _, err := env.KeepComputed(row.Unbox(r[i])); err != nil { // for as long as env, which is this row's
 					return err
 				}
 			}
@@ -213,14 +216,17 @@ func (l *layout) initialize(env *expr.Env, r sql.Row, ordinal, rowNumber int) (r
 		return false, nil
 	}
 	defer leave(env, enter(env, r)) // with QueryRules: a default is never computed again, so it is what an INSERT would give
-	v, err := byDefault.Eval(env)
+	v, err := expr.EvalBoxed(env, byDefault)
 	if err != nil {
 		return false, err
 	}
-	exact, from := expr.AssignedPadding(byDefault).Assigned(v, byDefault.Type(), l.schema[ordinal].Type)
-	v, misfit, err := l.convert(env, ordinal, exact, from, rowNumber)
+	exact, from := expr.AssignedPadding(byDefault).Assigned(row.Unbox(v), byDefault.Type(), l.schema[ordinal].Type)
+	if v, err = row.Box(env.Ctx, from, exact); err != nil {
+		return false, err
+	}
+	v, misfit, err := l.convert(env, ordinal, v, from, rowNumber)
 	r[ordinal] = v
-	return expr.WasRounded(exact, from, v), cmp.Or(err, misfit)
+	return expr.WasRounded(exact, from, row.Unbox(v)), cmp.Or(err, misfit)
 }
 
 // implicitValue returns what the existing rows get in a new column that has no default. It is NULL if the column's type has no

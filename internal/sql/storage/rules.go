@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -16,8 +15,10 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqlmode"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -192,11 +193,12 @@ func (l *layout) convertedDefault(ctx *sql.Context, ordinal int, e expr.Expr) ex
 	if !ok {
 		return e
 	}
-	v, misfit, err := l.convert(&expr.Env{Ctx: ctx}, ordinal, literal.Value, literal.T, 1)
+	boxed, _ := row.Box(ctx, literal.T, literal.Value)
+	v, misfit, err := l.convert(&expr.Env{Ctx: ctx}, ordinal, boxed, literal.T, 1)
 	if misfit != nil || err != nil {
 		return e // it is for each row to fail or to warn
 	}
-	converted := &expr.Literal{Value: v, T: l.schema[ordinal].Type}
+	converted := &expr.Literal{Value: row.Unbox(v), T: l.schema[ordinal].Type}
 	if types.IsTimestampType(converted.T) && strings.HasPrefix(l.def.Columns[ordinal].Default, "'") {
 		return instant{converted}
 	}
@@ -208,9 +210,9 @@ type instant struct{ *expr.Literal }
 
 func (i instant) WithChildren([]expr.Expr) expr.Expr { return i }
 
-func (i instant) Eval(env *expr.Env) (any, error) {
+func (i instant) Eval(env *expr.Env) (value.Value, error) {
 	if z := zone.Of(env.Ctx); z != nil {
-		return z.Show(i.Value.(time.Time)), nil
+		return value.Time(z.Show(i.Value.Time())), nil
 	}
 	return i.Value, nil
 }
@@ -233,30 +235,27 @@ func convert(env *expr.Env, c *sql.Column, b bounds, v any, from sql.Type, rowNu
 	if v == nil {
 		return nil, nil, nil
 	}
-	if v, err = expr.Store(env, v, from, c.Type); err != nil {
+	if v, err = b.StoreBoxed(env, v, from, c.Type); err != nil {
 		nearest, ok := errors.AsType[*expr.Misfit](err)
 		if !ok {
 			return nil, nil, err
 		}
 		misfit = nearest.At(c.Name, rowNumber)
 	}
-	if b.text != "" {
-		var fits bool
-		if v, fits = b.Apply(v); !fits && misfit == nil {
-			misfit = sqlerr.OutOfRange.New("Out of range value for column '%s' at row %d", c.Name, rowNumber)
-		}
-	}
 	return v, misfit, nil
 }
 
 // enter has env show a row to the table's own expressions, and returns the columns to put back afterwards.
 // The caller sets the Rules of each expression that it evaluates.
-func enter(env *expr.Env, r sql.Row) (outer []any) {
-	outer, env.Columns = env.Columns, slices.Concat([]any{nil}, r)
+func enter(env *expr.Env, r sql.Row) (outer []value.Value) {
+	outer, env.Columns = env.Columns, make([]value.Value, 1+len(r))
+	for i, v := range r {
+		env.Columns[1+i] = row.Unbox(v)
+	}
 	return outer
 }
 
-func leave(env *expr.Env, outer []any) { env.Columns, env.Rules = outer, expr.QueryRules }
+func leave(env *expr.Env, outer []value.Value) { env.Columns, env.Rules = outer, expr.QueryRules }
 
 // generateIn computes, in place and in the given order, some generated columns of a whole row.
 // A value that does not fit becomes the nearest that does, and the first such is reported.
@@ -291,13 +290,18 @@ func (l *layout) generateNoting(env *expr.Env, r sql.Row, ordinals []int, rowNum
 			expr.Recheck(env, bound.generated[i])
 		}
 		exact, from := expr.AssignedPadding(bound.generated[i]).Assigned(v, bound.generated[i].Type(), l.schema[i].Type)
-		v, misfit, err := l.convert(env, i, exact, from, rowNumber)
+		boxed, err := row.Box(env.Ctx, from, exact)
+		if err != nil {
+			return nil, err
+		}
+		boxed, misfit, err := l.convert(env, i, boxed, from, rowNumber)
+		v = row.Unbox(boxed)
 		if err != nil {
 			return nil, err
 		} else if rounded != nil && misfit == nil && expr.WasRounded(exact, from, v) {
 			rounded(i)
 		}
-		r[i], env.Columns[i+1], firstMisfit = v, v, cmp.Or(firstMisfit, misfit)
+		r[i], env.Columns[i+1], firstMisfit = boxed, v, cmp.Or(firstMisfit, misfit)
 		bytes, err := env.KeepComputed(v)
 		if err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -32,7 +33,9 @@ func (r *reader) readGuarded(env *expr.Env, tx *txn.Txn, key []byte, yield func(
 	for _, g := range r.scan.Guards {
 		meter := l.format.Gauge(g.Ordinal)
 		holdsAt := func(units int64) (_ bool, err error) {
-			if env.Columns[g.ID], _, err = l.schema[g.Ordinal].Type.Convert(env.Ctx, apd.New(units, meter.Exponent())); err != nil {
+			boxed, _, err := l.schema[g.Ordinal].Type.Convert(env.Ctx, apd.New(units, meter.Exponent()))
+			env.Columns[g.ID] = row.Unbox(boxed)
+			if err != nil {
 				return false, err
 			}
 			return expr.Holds(env, g.Condition)

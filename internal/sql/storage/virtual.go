@@ -94,7 +94,7 @@ func (r *reader) computeVirtual(env *expr.Env, tx *txn.Txn, stored kv.Value) (er
 	}
 	_, err = l.generateIn(env, whole, recipe.compute, 0) // it was for the write to refuse a misfit
 	for _, c := range r.virtual {
-		env.Columns[c.ID] = whole[c.Ordinal]
+		env.Columns[c.ID] = row.Unbox(whole[c.Ordinal])
 	}
 	return err
 }

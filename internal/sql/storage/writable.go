@@ -264,7 +264,7 @@ func leavesLimit(t sql.Type, before, after any) bool {
 	if room == 0 {
 		return false
 	}
-	from, to := expr.Approximate(before, t), expr.Approximate(after, t)
+	from, to := expr.Approximate(row.Unbox(before), t), expr.Approximate(row.Unbox(after), t)
 	return from > room && to <= from || from < -room && to >= from
 }
 

@@ -109,7 +109,7 @@ func BenchmarkFilter(b *testing.B) {
 			var total int64
 			for _, stored := range s.rows {
 				early.DecodeInto(ctx, r, stored.Data(), nil, nil)
-				if must(order.Compare(nil, r[quantity], int64(2))) < 0 {
+				if must(order.Compare(nil, row.Unbox(r[quantity]), value.Int(2))) < 0 {
 					late.DecodeInto(ctx, r, stored.Data(), nil, nil)
 					total += r[0].(int64)
 				}

@@ -33,7 +33,7 @@ func Compare(t *Type, a, b Value) int {
 	case form == FormFloat:
 		return cmp.Compare(a.Float(), b.Float())
 	case form == FormDatetime:
-		return cmp.Or(cmp.Compare(int64(a.word), int64(b.word)), cmp.Compare(a.detail(), b.detail()))
+		return cmp.Compare(a.Ticks(), b.Ticks())
 	}
 	if weights := t.weights(); weights != nil {
 		return weights.Compare(a.Text(), b.Text())
@@ -88,7 +88,7 @@ func (h *Hasher) Hash(seed uint64, t *Type, v Value) uint64 {
 	case FormFloat:
 		return mix(seed, Float(v.Float()+0).word, 0) // adding 0 makes -0 positive
 	case FormDatetime, FormDuration:
-		return mix(seed, v.word, v.detail())
+		return mix(seed, v.word, v.rank())
 	}
 	if weights := t.weights(); weights != nil {
 		h.scratch = weights.AppendKey(h.scratch[:0], v.Text(), 0)

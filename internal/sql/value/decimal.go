@@ -124,6 +124,20 @@ func MultiplyDecimal(a, b Value) Value {
 	return Wide(wide.Multiply(a.Wide(), b.Wide()))
 }
 
+// DivideDecimal returns a / b, cut short after so many places. The divisor is not 0.
+func DivideDecimal(a, b Value, scale int) Value {
+	x, xScale, xFits := a.Scaled()
+	y, yScale, yFits := b.Scaled()
+	if shift := scale + yScale - xScale; xFits && yFits && uint(shift) < uint(len(powersOfTen)) {
+		if high, low := bits.Mul64(magnitude(x), uint64(powersOfTen[shift])); high < magnitude(y) {
+			if quotient, _ := bits.Div64(high, low, magnitude(y)); quotient <= math.MaxInt64 {
+				return Decimal(int64(quotient)*int64(cmp.Compare(x, 0)*cmp.Compare(y, 0)), scale)
+			}
+		}
+	}
+	return Wide(wide.Divide(a.Wide(), b.Wide(), scale))
+}
+
 // Rounding says which way to go when digits are dropped.
 type Rounding = wide.Rounding
 

@@ -190,7 +190,7 @@ func checkPair(t *testing.T, boxed sql.Type, a, b any, prefix int) {
 		if typ.Kind == value.KindTimestamp {
 			boxed = types.DatetimeMaxPrecision // whose order needs no session
 		}
-		if want := must(expr.OrderOf(boxed).Compare(env, a, b)); order != want {
+		if want := must(expr.OrderOf(boxed).Compare(env, row.Unbox(a), row.Unbox(b))); order != want {
 			t.Fatalf("%s: %.40v and %.40v compare %d, want %d", boxed, a, b, order, want)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"strconv"
 
-	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
 
@@ -23,7 +22,7 @@ func AppendKey(dst []byte, t *Type, v Value, prefix int) []byte {
 	case form == FormFloat:
 		return keypart.AppendFloat(dst, v.Float())
 	case form == FormDatetime:
-		return keypart.AppendDatetime(dst, int64(v.word), v.detail())
+		return keypart.AppendDatetime(dst, int64(v.word), v.rank())
 	}
 	if weights := t.weights(); weights != nil {
 		return weights.AppendKey(dst, v.Text(), prefix)
@@ -36,7 +35,7 @@ func AppendKey(dst []byte, t *Type, v Value, prefix int) []byte {
 // AppendKey, this keeps a partial date apart from the last microseconds of the month before it.
 func AppendSortKey(dst []byte, t *Type, v Value) []byte {
 	if v.Form() == FormDatetime {
-		return keypart.AppendInt(dst, int64(v.word)*(partial.MaxRank+1)+int64(v.detail()))
+		return keypart.AppendInt(dst, v.Ticks())
 	}
 	return AppendKey(dst, t, v, 0)
 }

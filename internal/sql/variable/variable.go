@@ -111,7 +111,7 @@ type Value struct {
 }
 
 // Bytes estimates the memory that the value holds.
-func (v Value) Bytes() int64 { return expr.ValueBytes(v.v) }
+func (v Value) Bytes() int64 { return expr.BoxedBytes(v.v) }
 
 // Get returns a variable's value.
 func (s *Set) Get(x Name) (current Value) {
@@ -151,7 +151,7 @@ func (s *Set) Put(x Name, to Value) (err error) {
 		return nil
 	}
 	if !x.system {
-		s.charge(x, expr.ValueBytes(to.v))
+		s.charge(x, expr.BoxedBytes(to.v))
 		return s.base.SetUserVariable(s.ctx, x.name, to.v, to.t)
 	}
 	if err := CheckCharacterSet(x.name, to.v); err != nil {

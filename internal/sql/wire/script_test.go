@@ -16,12 +16,13 @@ import (
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
 // PANICS(x) stands for a bug in a function.
 func init() {
-	expr.Define(&expr.Function{Name: "panics", Operands: "x", Result: expr.ReturnsText(1), Eval: func(*expr.Arguments) any { panic("a bug") }})
+	expr.Define(&expr.Function{Name: "panics", Operands: "x", Result: expr.ReturnsText(1), Eval: func(*expr.Arguments) value.Value { panic("a bug") }})
 }
 
 // TestScripts runs the scenarios in testdata, each on a new server that has the

@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
@@ -16,11 +17,11 @@ import (
 var hooks sync.Map
 
 func init() {
-	expr.Define(&expr.Function{Name: "hook", Operands: "x", Result: expr.ReturnsText(1), Eval: func(a *expr.Arguments) any {
+	expr.Define(&expr.Function{Name: "hook", Operands: "x", Result: expr.ReturnsText(1), Eval: func(a *expr.Arguments) value.Value {
 		if hook, ok := hooks.LoadAndDelete(a.Text(0)); ok {
 			hook.(func())()
 		}
-		return "0"
+		return value.Text("0")
 	}})
 }
 

@@ -26,7 +26,11 @@ type edit struct {
 }
 
 // show lets expressions read a row.
-func (e *edit) show(first expr.ColumnID, values sql.Row) { copy(e.run.env.Columns[first:], values) }
+func (e *edit) show(first expr.ColumnID, values sql.Row) {
+	for i, v := range values {
+		e.run.env.Columns[int(first)+i] = row.Unbox(v)
+	}
+}
 
 // assign evaluates an expression into a column, where later expressions see it.
 func (e *edit) assign(values sql.Row, ordinal int, value expr.Expr, number int) error {
@@ -38,7 +42,11 @@ func (e *edit) assign(values sql.Row, ordinal int, value expr.Expr, number int) 
 		return err
 	}
 	v, from := expr.AssignedPadding(value).Assigned(v, value.Type(), e.columns[ordinal].Type)
-	return e.put(values, ordinal, v, from, number)
+	boxed, err := row.Box(e.run.ctx, from, v)
+	if err != nil {
+		return err
+	}
+	return e.put(values, ordinal, boxed, from, number)
 }
 
 func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int) error {
@@ -51,10 +59,10 @@ func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int
 		return err
 	}
 	if misfit == nil && e.notesRounding(ordinal, from) {
-		expr.NoteRounding(e.run.env, exact, from, v, e.columns[ordinal].Name, number)
+		expr.NoteRounding(e.run.env, row.Unbox(exact), from, row.Unbox(v), e.columns[ordinal].Name, number)
 	}
 	e.noteRounding(ordinal, values[ordinal], v, exact, from)
-	values[ordinal], e.run.env.Columns[int(e.Row)+ordinal] = v, v
+	values[ordinal], e.run.env.Columns[int(e.Row)+ordinal] = v, row.Unbox(v)
 	return e.run.tolerate(misfit)
 }
 

@@ -101,8 +101,8 @@ func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
 			return false
 		}
 		t := e.columns[i].Type
-		from, room := expr.Approximate(old.Values[i], t), expr.Headroom(t)
-		step := expr.Approximate(values[i], t) - from
+		from, room := expr.Approximate(row.Unbox(old.Values[i]), t), expr.Headroom(t)
+		step := expr.Approximate(row.Unbox(values[i]), t) - from
 		if types.IsUnsigned(t) && types.IsInteger(t) && -room <= step && step < 0 && from <= room {
 			e.rows.TakesFrom(old.Key, i, int64(-step))
 			return false
@@ -123,8 +123,8 @@ func (e *edit) noteRounding(ordinal int, old, stored, sum any, sumType sql.Type)
 		return
 	}
 	t := e.columns[ordinal].Type
-	to := expr.Approximate(stored, t)
-	step, rounding := to-expr.Approximate(old, t), to-expr.Approximate(sum, sumType)
+	to := expr.Approximate(row.Unbox(stored), t)
+	step, rounding := to-expr.Approximate(row.Unbox(old), t), to-expr.Approximate(row.Unbox(sum), sumType)
 	step = math.Abs(step)
 	unmeasured := step <= math.Abs(to)/(1<<48)                            // these doubles are too coarse to show the rounding
 	absorbed := types.IsFloat(sumType) && step < expr.Headroom(t)/(1<<51) // a sum in doubles would lose it beside a larger value

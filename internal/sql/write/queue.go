@@ -8,8 +8,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // These bound the rows whose pages are prefetched together.
@@ -26,8 +28,8 @@ type pending struct {
 	row    sql.Row
 	queued bool // so other rows may have changed it since it was read
 
-	missing  []int // the columns of a new row that need a value, and have none
-	carried  []any // the input's columns that an upsert reads
+	missing  []int         // the columns of a new row that need a value, and have none
+	carried  []value.Value // the input's columns that an upsert reads
 	warnings []*sql.Warning
 }
 
@@ -132,5 +134,12 @@ func (r *run) releaseMemory() {
 func (p *pending) bytes(m Memory) int64 {
 	const pendingBytes, warningBytes = 256, 128
 	return int64(pendingBytes+len(p.old.Key)+len(p.old.Stored)+warningBytes*len(p.warnings)) +
-		m.RowBytes(p.old.Values) + m.RowBytes(p.row) + m.RowBytes(p.carried)
+		m.RowBytes(p.old.Values) + m.RowBytes(p.row) + carriedBytes(p.carried)
+}
+
+func carriedBytes(carried []value.Value) (bytes int64) {
+	for _, v := range carried {
+		bytes += expr.ValueBytes(v)
+	}
+	return bytes
 }

@@ -47,7 +47,10 @@ func (r *run) prepareFound() error {
 func (e *edit) unseenKey() ([]byte, error) {
 	r := e.run
 	found, err := e.Key.Eval(r.env)
-	key, _ := found.([]byte)
+	var key []byte
+	if !found.IsNull() {
+		key = found.Bytes()
+	}
 	if key == nil || !r.repeatsRows {
 		return key, err
 	} else if e.seen[string(key)] {
@@ -88,7 +91,7 @@ func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
 		if c := &e.columns[set.Ordinal]; seen == nil && !c.Nullable && !e.fires(false, plan.Update) { // as fillNulls will have it, unless that fails
 			seen = expr.ImplicitDefault(e.run.ctx, c.Type)
 		}
-		e.run.env.Columns[int(e.Row)+set.Ordinal] = seen
+		e.run.env.Columns[int(e.Row)+set.Ordinal] = row.Unbox(seen)
 	}
 	return values, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // The zone SYSTEM is UTC, so that an answer does not depend on which node gives
@@ -79,18 +80,14 @@ func Of(ctx *sql.Context) *Zone {
 	return nil
 }
 
-// When clocks are set back they show some times twice. Such a reading has one of
-// these locations, so that a row which is read and written again keeps its instant.
-var firstPass, secondPass = time.FixedZone("UTC", 0), time.FixedZone("UTC", 0)
-
 // Pass reports whether Show gave t as a time that is shown twice, and if so whether for the second time.
 func Pass(t time.Time) (second, known bool) {
-	return t.Location() == secondPass, t.Location() == firstPass || t.Location() == secondPass
+	return t.Location() == value.SecondPass, t.Location() == value.FirstPass || t.Location() == value.SecondPass
 }
 
 // OtherPass reports whether Show gave one reading for the first time that the clocks showed it, and the other for the second.
 func OtherPass(a, b time.Time) bool {
-	return a.Location() == firstPass && b.Location() == secondPass || a.Location() == secondPass && b.Location() == firstPass
+	return a.Location() == value.FirstPass && b.Location() == value.SecondPass || a.Location() == value.SecondPass && b.Location() == value.FirstPass
 }
 
 func (z *Zone) offset(instant time.Time) time.Duration {
@@ -118,9 +115,9 @@ func (z *Zone) Show(instant time.Time) time.Time {
 	}
 	z.showedRepeat = true
 	if instant.Equal(first) {
-		return clock.In(firstPass)
+		return clock.In(value.FirstPass)
 	}
-	return clock.In(secondPass)
+	return clock.In(value.SecondPass)
 }
 
 // Instants returns when the clocks first and last read clock. If they skipped it, both are when they did so.

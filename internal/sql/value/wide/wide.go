@@ -85,3 +85,15 @@ func Multiply(x, y *apd.Decimal) *apd.Decimal {
 	}
 	return product
 }
+
+// Divide returns the quotient cut short after so many places. The divisor is not 0.
+func Divide(dividend, divisor *apd.Decimal, scale int) *apd.Decimal {
+	quotient := &apd.Decimal{Exponent: int32(-scale)}
+	var above, below apd.BigInt
+	shift := int(dividend.Exponent-divisor.Exponent) + scale
+	above.Mul(&dividend.Coeff, PowerOfTen(max(shift, 0)))
+	below.Mul(&divisor.Coeff, PowerOfTen(max(-shift, 0)))
+	quotient.Coeff.Quo(&above, &below)
+	quotient.Negative = dividend.Negative != divisor.Negative && !quotient.IsZero()
+	return quotient
+}

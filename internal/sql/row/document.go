@@ -1,0 +1,77 @@
+package row
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/value"
+)
+
+// A JSON value is its stored form, in bytes or in a blob, or else a value.Document: a tree, or an *Unparsed.
+
+// tree is a document that has been parsed or computed.
+type tree struct{ root any }
+
+func (t tree) Stored(ctx context.Context) ([]byte, error) {
+	return formatJSON(ctx, types.JSONDocument{Val: t.root})
+}
+
+// Document returns the value of a parsed document.
+func Document(root any) value.Value { return value.Parsed(tree{root}) }
+
+// DocumentOf is the reverse of Document. It returns false for any value that Document did not make.
+func DocumentOf(v value.Value) (root any, ok bool) {
+	if v.Form() != value.FormDocument {
+		return nil, false
+	}
+	t, ok := v.Document().(tree)
+	return t.root, ok
+}
+
+// Parse returns the parsed document of any JSON value that is not NULL.
+func Parse(ctx context.Context, v value.Value) (root any, err error) {
+	switch v.Form() {
+	case value.FormBlob:
+		return largeJSON{largeOf(v)}.ToInterface(ctx)
+	case value.FormBytes:
+		doc, err := ParseJSON(v.Bytes())
+		return doc.Val, malformed(ctx, err)
+	}
+	switch d := v.Document().(type) {
+	case *Unparsed:
+		doc, err := d.parse(ctx)
+		return doc.(types.JSONDocument).Val, err
+	case boxedDocument:
+		return d.ToInterface(ctx)
+	default:
+		return d.(tree).root, nil
+	}
+}
+
+// Searchable returns a document that is in its stored form as an *Unparsed, and any other value as it is.
+func Searchable(v value.Value) value.Value {
+	if v.Form() != value.FormBytes {
+		return v
+	}
+	return value.Parsed(&Unparsed{stored: v.Bytes()})
+}
+
+// UnparsedOf returns nil for any value that Searchable did not make.
+func UnparsedOf(v value.Value) *Unparsed {
+	if v.Form() != value.FormDocument {
+		return nil
+	}
+	u, _ := v.Document().(*Unparsed)
+	return u
+}
+
+// Stored implements value.Document.
+func (u *Unparsed) Stored(context.Context) ([]byte, error) { return u.stored, nil }
+
+// TextOf returns a stored document as a client sees it.
+func TextOf(stored []byte) []byte {
+	text, _, _ := bytes.Cut(stored, []byte{endOfText})
+	return text
+}
