@@ -117,6 +117,7 @@ func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
 	share(&f.Corrupted, "damaged", "GETs with a bit of the body flipped")
 	delay(&f.StaleListings, "stale-listings", "`delay` until listings show a write or a delete")
 	delay(&f.StaleOverwrites, "stale-overwrites", "`delay` until reads show an overwrite")
+	delay(&f.StaleDeletes, "stale-deletes", "`delay` until reads show a delete")
 	delay(&f.Cached404s, "cached-404s", "`delay` until a name that was found missing is looked up again")
 	flags.StringVar((*string)(&f.Dates), "dates", string(f.Dates), "date replies as this `service` does: s3, gcs or azure")
 	flags.StringVar((*string)(&f.Outage), "outage", "", "cut off all clients in this `way`: refuse, black-hole, one-way, no-reads or no-writes")
@@ -125,6 +126,7 @@ func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
 	flags.BoolVar(&f.RacyCreates, "racy-creates", false, "be a bad store: let creates that overlap in their latency all win")
 	flags.BoolVar(&f.ForbidMissing, "forbid-missing", false, "be an unfit store: answer 403 for a missing object")
 	flags.BoolVar(&f.UnorderedListings, "unordered-listings", false, "be an unfit store: reverse each page of a listing")
+	flags.BoolVar(&f.ExpiryRule, "expiry-rule", false, "be an unfit store: report a lifecycle rule that deletes every object")
 }
 
 func runSimstore(ctx context.Context, out io.Writer, options simstoreOptions) error {

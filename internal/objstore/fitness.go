@@ -130,6 +130,9 @@ func (c *Client) listsAll(ctx context.Context, prefix string, names []string) (b
 
 // ProbeAll is what a node asks of a store before it starts. The probes run side by side.
 func (c *Client) ProbeAll(ctx context.Context) error {
+	if err := RefuseZonal(c.bucket); err != nil {
+		return err
+	}
 	probes := []func(context.Context) error{c.Probe, c.ProbeMissing, c.ProbeListings}
 	errs := make([]error, len(probes))
 	var running sync.WaitGroup

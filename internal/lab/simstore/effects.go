@@ -24,7 +24,11 @@ type ageing struct {
 }
 
 func (r *request) drawAgeing() ageing {
-	return ageing{r.faults.StaleListings.draw(r.rng), r.faults.StaleOverwrites.draw(r.rng)}
+	inReads := r.faults.StaleOverwrites
+	if r.op == opDelete {
+		inReads = r.faults.StaleDeletes
+	}
+	return ageing{r.faults.StaleListings.draw(r.rng), inReads.draw(r.rng)}
 }
 
 // stat returns an object's true entry, or nil if there is none.
@@ -66,14 +70,22 @@ func (s *Store) replace(old objstore.Entry, data []byte, age ageing) error {
 	if !ok {
 		return fmt.Errorf("%w: a %T cannot overwrite", objstore.ErrRejected, s.backing)
 	}
-	if age.inReads > 0 {
-		oldData, err := s.backing.Get(context.Background(), old.Name, objstore.Range{})
-		if err != nil {
-			return err
-		}
-		s.stale.read.remember(old.Name, &Object{old, oldData}, age.inReads)
+	if err := s.keepShowing(old, age.inReads); err != nil {
+		return err
 	}
 	return backing.Put(context.Background(), old.Name, data)
+}
+
+// keepShowing has reads return an object as it is now, for some time.
+func (s *Store) keepShowing(old objstore.Entry, lasting time.Duration) error {
+	if lasting <= 0 {
+		return nil
+	}
+	data, err := s.backing.Get(context.Background(), old.Name, objstore.Range{})
+	if err == nil {
+		s.stale.read.remember(old.Name, &Object{old, data}, lasting)
+	}
+	return err
 }
 
 func (s *Store) delete(name string, age ageing) error {
@@ -81,6 +93,9 @@ func (s *Store) delete(name string, age ageing) error {
 	defer s.writing.unlock(name)
 	old, err := s.stat(name)
 	if old == nil {
+		return err
+	}
+	if err := s.keepShowing(*old, age.inReads); err != nil {
 		return err
 	}
 	if err := s.backing.Delete(context.Background(), []string{name}); err != nil {
@@ -100,7 +115,7 @@ func (r *request) read(part func(size int64) (offset, length int64)) (Object, er
 			return Object{}, objstore.ErrNotFound
 		}
 	}
-	if r.faults.StaleOverwrites.Max > 0 {
+	if r.faults.StaleOverwrites.Max > 0 || r.faults.StaleDeletes.Max > 0 {
 		if old, ok := s.stale.read.recall(r.name); ok {
 			s.meter.countFault("stale-overwrites")
 			offset, length := part(old.Bytes)

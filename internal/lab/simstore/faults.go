@@ -65,6 +65,8 @@ type Faults struct {
 	StaleListings Delay `json:"stale-listings"`
 	// StaleOverwrites is how long reads return an overwritten object's old bytes.
 	StaleOverwrites Delay `json:"stale-overwrites"`
+	// StaleDeletes is how long reads return an object that has been deleted.
+	StaleDeletes Delay `json:"stale-deletes"`
 	// Cached404s is how long a name that was found missing goes on looking so.
 	Cached404s Delay `json:"cached-404s"`
 
@@ -85,6 +87,8 @@ type Faults struct {
 	// The first answers 403 for a missing object, and the second reverses each page.
 	ForbidMissing     bool `json:"forbid-missing"`
 	UnorderedListings bool `json:"unordered-listings"`
+	// ExpiryRule has the service report a lifecycle rule that deletes every object. None is in fact deleted.
+	ExpiryRule bool `json:"expiry-rule"`
 }
 
 // Typical is a store on a good day: slow, limited like S3, but never wrong. Its
@@ -141,7 +145,7 @@ func (f *Faults) Validate() error {
 	for _, outage := range f.ClientOutages {
 		errs = append(errs, outage.validate())
 	}
-	for _, d := range []Delay{f.Latency, f.LatencyPeriod, f.SplitAfter, f.SlowBy, f.LateBy, f.StaleListings, f.StaleOverwrites, f.Cached404s} {
+	for _, d := range []Delay{f.Latency, f.LatencyPeriod, f.SplitAfter, f.SlowBy, f.LateBy, f.StaleListings, f.StaleOverwrites, f.StaleDeletes, f.Cached404s} {
 		if d.Min < 0 || d.Max < d.Min || d.Max > maxDelay {
 			errs = append(errs, fmt.Errorf("delay %v-%v: want 0 <= min <= max <= %v", d.Min, d.Max, maxDelay))
 		}

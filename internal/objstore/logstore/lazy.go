@@ -84,7 +84,7 @@ func (b *lazyBucket) List(ctx context.Context, prefix, after string, limit int) 
 	if err != nil {
 		return nil, err
 	}
-	return bucket.List(ctx, prefix, after, limit)
+	return Sorted(bucket).List(ctx, prefix, after, limit)
 }
 
 func (b *lazyBucket) Delete(ctx context.Context, names []string) error {

@@ -96,11 +96,13 @@ func MarkerObject(name string) []byte {
 	return codec.End(append(markerFormat.Begin(len(name)), name...))
 }
 
-// createMarker tries each name only once. A create that failed may land at any time, even
+func newMarkerName() string { return MarkerPrefix + rand.Text() }
+
+// createOnce creates a marker, and tries each name only once. A create that failed may land at any time, even
 // after the store has been emptied, and would then bring back a marker that should be gone.
-func createMarker(ctx context.Context, store *objstore.Client) (name string, err error) {
+func createOnce(ctx context.Context, store *objstore.Client, newName func() string) (name string, err error) {
 	for range markerTries {
-		name = MarkerPrefix + rand.Text()
+		name = newName()
 		if err = store.CreateOnce(ctx, name, MarkerObject(name)); err == nil {
 			return name, nil
 		}

@@ -27,7 +27,7 @@ type Pool struct {
 	opening sync.WaitGroup
 
 	mu      sync.Mutex
-	clients map[string]*objstore.Client // by URL
+	reached map[string]reached // by URL
 	stores  map[Ref]*Store
 	wanted  Set
 	changed chan struct{} // closed and replaced along with wanted
@@ -35,7 +35,7 @@ type Pool struct {
 
 // NewPool returns a Pool that wants no stores. The caller must Close it.
 func NewPool(cfg Config) *Pool {
-	p := &Pool{cfg: cfg, clients: map[string]*objstore.Client{}, stores: map[Ref]*Store{}, changed: make(chan struct{})}
+	p := &Pool{cfg: cfg, reached: map[string]reached{}, stores: map[Ref]*Store{}, changed: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
 }
@@ -60,18 +60,27 @@ func (p *Pool) Store(ref Ref) *Store {
 }
 
 // Client returns the Client of the store at a URL.
-func (p *Pool) Client(url string) *objstore.Client {
+func (p *Pool) Client(url string) *objstore.Client { return p.reach(url).client }
+
+// reached is the way to one store, whatever its marker.
+type reached struct {
+	bucket *lazyBucket
+	client *objstore.Client
+}
+
+func (p *Pool) reach(url string) reached {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.clients[url] == nil {
-		p.clients[url] = objstore.NewClient(&lazyBucket{pool: p, url: url}, p.cfg.Client)
+	if _, known := p.reached[url]; !known {
+		bucket := &lazyBucket{pool: p, url: url}
+		p.reached[url] = reached{bucket, objstore.NewClient(bucket, p.cfg.Client)}
 	}
-	return p.clients[url]
+	return p.reached[url]
 }
 
 // TakeOn gives the store at a URL a new marker. Only once it has returned may the Ref be recorded.
 func (p *Pool) TakeOn(ctx context.Context, url string) (Ref, error) {
-	marker, err := createMarker(objstore.WithPriority(ctx, objstore.PriorityLog), p.Client(url))
+	marker, err := createOnce(objstore.WithPriority(ctx, objstore.PriorityLog), p.Client(url), newMarkerName)
 	if err != nil {
 		return Ref{}, fmt.Errorf("log store %s: %w", url, err)
 	}

@@ -140,8 +140,11 @@ func (b *bucket) Delete(ctx context.Context, names []string) error {
 		objects[i].Key = aws.String(b.prefix + name)
 	}
 	in := &sdk.DeleteObjectsInput{Bucket: &b.name, Delete: &types.Delete{Objects: objects, Quiet: aws.Bool(true)}}
-	// Older stores insist on Content-MD5, which the SDK no longer sends.
-	out, err := b.client.DeleteObjects(ctx, in, sdk.WithAPIOptions(smithyhttp.AddContentChecksumMiddleware))
+	var options []func(*sdk.Options)
+	if b.Zone() == "" { // older stores insist on Content-MD5, which the SDK no longer sends, and directory buckets have no MD5
+		options = append(options, sdk.WithAPIOptions(smithyhttp.AddContentChecksumMiddleware))
+	}
+	out, err := b.client.DeleteObjects(ctx, in, options...)
 	if err != nil {
 		return classify(err)
 	}

@@ -62,6 +62,8 @@ func (r *renewer) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	return current, nil
 }
 
+func (r *renewer) refused(*http.Request) { r.renewUnlessWithin(leastRenewalGap) }
+
 func (r *renewer) renewUnlessWithin(gap time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -130,13 +132,13 @@ func (r *renewer) scheduleLocked() {
 // refusalWatcher is an HTTP client that has credentials renewed when a reply may be about them. S3 gives an expired token 400.
 type refusalWatcher struct {
 	next    aws.HTTPClient
-	renewer *renewer
+	refused func(*http.Request)
 }
 
 func (w refusalWatcher) Do(req *http.Request) (*http.Response, error) {
 	resp, err := w.next.Do(req)
 	if err == nil && slices.Contains([]int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden}, resp.StatusCode) {
-		w.renewer.renewUnlessWithin(leastRenewalGap)
+		w.refused(req)
 	}
 	return resp, err
 }

@@ -29,6 +29,9 @@ func parseLocation(rawURL string) (loc location, err error) {
 	if err != nil {
 		return location{}, err
 	}
+	if loc.Zone() != "" && (loc.sse != "" || loc.kmsKey != nil) {
+		return location{}, errors.New("store URL: a directory bucket takes no sse or sse-kms-key: set its default encryption instead")
+	}
 	if loc.kmsKey != nil {
 		switch loc.sse {
 		case "":

@@ -48,8 +48,8 @@ func Open(ctx context.Context, rawURL string) (objstore.Bucket, error) {
 		if err != nil {
 			return nil, err
 		}
-		b.client = sdk.NewFromConfig(cfg, b.configure, func(o *sdk.Options) {
-			o.Credentials, o.HTTPClient = renewer, refusalWatcher{o.HTTPClient, renewer}
+		b.client = sdk.NewFromConfig(cfg, b.configure, b.useSessions, func(o *sdk.Options) {
+			o.Credentials, o.HTTPClient = renewer, refusalWatcher{o.HTTPClient, renewer.refused}
 		})
 	}
 	return b, nil
@@ -84,7 +84,7 @@ func (b *bucket) configure(o *sdk.Options) {
 	if b.endpoint != "" {
 		o.BaseEndpoint = &b.endpoint
 	}
-	o.UsePathStyle = o.BaseEndpoint != nil
+	o.UsePathStyle = o.BaseEndpoint != nil && b.Zone() == ""
 	if b.pathStyle != nil {
 		o.UsePathStyle = *b.pathStyle
 	}

@@ -34,6 +34,16 @@ func CheckShareable(rawURL string) error {
 	return nil
 }
 
+// CheckAllShareable is CheckShareable for each of some URLs.
+func CheckAllShareable(urls []string) error {
+	for _, url := range urls {
+		if err := CheckShareable(url); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CheckWithin returns an error unless a shareable URL is one of some others, or is below one and has the same settings.
 func CheckWithin(rawURL string, allowed []string) error {
 	u, err := split(rawURL)

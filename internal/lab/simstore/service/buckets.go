@@ -33,6 +33,7 @@ func (x *exchange) ListBucket(bucket string, prefix *gofakes3.Prefix, from gofak
 			ETag:         gofakes3.FormatETag(fingerprint(entry)),
 		})
 	}
+	disorder(bucket, list)
 	return list, nil
 }
 

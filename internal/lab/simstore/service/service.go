@@ -51,7 +51,11 @@ func isSick(store *simstore.Store, r *http.Request) bool {
 // interface has no room for a context or a client, so each request gets a
 // backend, and a server, of its own. They cost a few allocations.
 func serveS3(store *simstore.Store, w http.ResponseWriter, r *http.Request) {
-	x := &exchange{ResponseWriter: w, request: r, conn: store.Connect(accessKey(r)), habit: store.Faults().Dates}
+	faults := store.Faults()
+	x := &exchange{ResponseWriter: w, request: r, conn: store.Connect(accessKey(r)), habit: faults.Dates}
+	if x.answeredSettings(faults) || x.answeredAsDirectory() {
+		return
+	}
 	if feature := unsupported(r); feature != "" {
 		http.Error(w, "<Error><Code>NotImplemented</Code><Message>The simulated store does not support "+
 			feature+"</Message></Error>", http.StatusNotImplemented)
