@@ -31,6 +31,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has stopped committing, because the store let two creates of one name win"
 
+      - alert: VarveLogStoreFailing
+        # Commits go on without it, so nothing else shows that the next failure would matter.
+        expr: max by (store) (varve_log_store_failing) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log store {{ $labels.store }} is failing"
+
+      - alert: VarveLogStoresOut
+        expr: 2 * sum by (instance) (varve_log_store_failing) > count by (instance) (varve_log_store_failing)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Most of the log stores are failing for {{ $labels.instance }}"
+
+      - alert: VarveLogStoresIgnored
+        expr: varve_log_stores_ignored == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster does not use the log stores that {{ $labels.instance }} expects"
+
       - alert: VarveCommitsFailing
         # A failover fails a moment's commits, which this lets pass.
         expr: sum by (instance) (rate(varve_commit_failures_total[1m])) > 0

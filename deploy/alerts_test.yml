@@ -43,3 +43,20 @@ tests:
           - {labels: '{alertname="VarveConnectionsNearLimit"}', value: 1}
           - {labels: '{alertname="VarveCacheMissing"}', value: 1}
           - {labels: '{alertname="VarveCommitsSlow"}', value: 1}
+  - name: one log store is out for every node, and another for one of them
+    interval: 30s
+    input_series:
+      - {series: 'varve_ready{job="varve",instance="a"}', values: 1x20}
+      - {series: 'varve_log_store_failing{instance="a",store="one"}', values: 1x20}
+      - {series: 'varve_log_store_failing{instance="a",store="two"}', values: 1x20}
+      - {series: 'varve_log_store_failing{instance="a",store="three"}', values: 0x20}
+      - {series: 'varve_log_store_failing{instance="b",store="one"}', values: 1x20}
+      - {series: 'varve_log_store_failing{instance="b",store="two"}', values: 0x20}
+      - {series: 'varve_log_store_failing{instance="b",store="three"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance, store) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="VarveLogStoreFailing",store="one"}', value: 1}
+          - {labels: '{alertname="VarveLogStoreFailing",store="two"}', value: 1}
+          - {labels: '{alertname="VarveLogStoresOut",instance="a"}', value: 1}

@@ -24,10 +24,15 @@ func TestFirstCluster(t *testing.T) {
 	}
 	need(t, "mysql", "bash", "openssl", "curl")
 	t.Parallel()
+	followGuide(t, "../docs/first-cluster.md", []string{"3306", "7306", "8306", "2379"},
+		"10.0.0.", fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)), "200GiB", "1GiB", "8GiB", "1GiB")
+}
+
+// followGuide types a guide's commands into one shell, on a simulated store. It replaces some ports by free ones, and some words by others.
+func followGuide(t *testing.T, guide string, ports []string, ours ...string) {
 	r, dir, bin := clustertest.Start(t, "--latency", "2ms"), t.TempDir(), t.TempDir()
 	must(t, os.Symlink(clustertest.Binary(t), filepath.Join(bin, "varve")))
-	ours := []string{"10.0.0.", fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)), "200GiB", "1GiB", "8GiB", "1GiB"}
-	for _, port := range []string{"3306", "7306", "8306", "2379"} {
+	for _, port := range ports {
 		_, free, _ := net.SplitHostPort(clustertest.FreeAddress(t))
 		ours = append(ours, port, free)
 	}
@@ -42,9 +47,11 @@ func TestFirstCluster(t *testing.T) {
 			syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // the nodes and etcd are in its group
 		}
 		logs, _ := filepath.Glob(filepath.Join(dir, "*", "varve.log"))
+		beside, _ := filepath.Glob(filepath.Join(dir, "varve.log"))
+		logs = append(logs, beside...)
 		for i := 0; i < len(logs) && t.Failed(); i++ {
 			t.Logf("%s:\n%s", logs[i], readFile(t, logs[i]))
 		}
 	})
-	typeIn(t, shell, consoleSteps(readFile(t, "../docs/first-cluster.md")), strings.NewReplacer(ours...))
+	typeIn(t, shell, consoleSteps(readFile(t, guide)), strings.NewReplacer(ours...))
 }

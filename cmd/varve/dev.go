@@ -24,6 +24,7 @@ type devOptions struct {
 	dir, latency, nodeProgram string
 	port, nodes               int
 	zoneDelay                 time.Duration
+	quickLog                  bool
 	serveFlags                []string
 }
 
@@ -37,9 +38,13 @@ func newDevCommand() *cobra.Command {
 The store is as slow as S3, and keeps its data in --dir between runs. Kill or pause any node, or
 etcd, to see the rest carry on. Ctrl-C stops everything cleanly.
 
+With --quick-log, the log goes to three more stores, which answer in 5 ms. Any one of them may be
+killed too.
+
 With --zone-delay, each node is in a zone of its own, and its peers are that far away. Flags after
 "--" go to each node's "varve serve".`,
 		Example: `  varve dev
+  varve dev --quick-log
   varve dev --dir /tmp/varve --port 3307 --latency 0
   varve dev --zone-delay 1.5ms -- --memory 4GiB`,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -58,6 +63,8 @@ With --zone-delay, each node is in a zone of its own, and its peers are that far
 	flags.IntVar(&options.port, "port", 3306, "the first node's port for MySQL clients, and the others follow; 0 picks free ones")
 	flags.IntVar(&options.nodes, "nodes", 3, "how many nodes")
 	flags.StringVar(&options.latency, "latency", "50ms-200ms", "`delay` of each request to the store")
+	// Off by default, as serve's --log-stores is.
+	flags.BoolVar(&options.quickLog, "quick-log", false, "run three log stores, whose median is 5 ms and p99 10 ms, and commit to them")
 	// It gains nothing, and is off because a trial needs no delay. Turn it on to measure, since loopback hides every trip between nodes. Journal: three-zones.md.
 	flags.DurationVar(&options.zoneDelay, "zone-delay", 0, "round trip between any two nodes, such as 1.5ms")
 	flags.StringVar(&options.nodeProgram, "node-program", "", "`path` of another build of varve, to run as the nodes")
@@ -83,6 +90,19 @@ func runDev(ctx context.Context, out io.Writer, options devOptions) error {
 	}
 	defer r.Close()
 	fmt.Fprintf(out, "store  pid %-7d %s\n", r.Store.PID(), r.Endpoint)
+
+	if options.quickLog || r.HasLogStore(1) { // those of an earlier run may hold its last commits
+		logStores, err := r.StartLogStores(ctx)
+		if err != nil {
+			return err
+		}
+		for _, store := range logStores {
+			fmt.Fprintf(out, "%-6s pid %-7d %s\n", store.Name, store.PID(), store.Endpoint)
+		}
+		if options.quickLog {
+			options.serveFlags = append([]string{"--log-stores", logStores.String()}, options.serveFlags...)
+		}
+	}
 
 	os.RemoveAll(r.Path("etcd")) // it would only list the last run's nodes
 	etcd, err := r.StartEtcd(ctx, "127.0.0.1:0")

@@ -22,6 +22,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 	"github.com/varvedb/varve/internal/server"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
@@ -81,6 +82,11 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&options.store, "store", "", storeUsage+" (required)")
+	// Gain: a commit waits for stores that answer in 5 ms, and not for the main store's 50-200. docs/quick-log.md has the figures.
+	// Off because it needs three more buckets, which only the operator can create.
+	// Turn it on wherever such stores exist, and clients wait for their commits.
+	// Journal: journal/quick-log.md and journal/log-stores.md.
+	flags.Var((*logStoresFlag)(&options.LogStores), "log-stores", "three quick stores in three zones, for the log alone; a cluster that has never chosen any takes them on, and then only \"varve log-stores\" changes them")
 	flags.StringVar(&options.Listen, "listen", "127.0.0.1:3306", "`address` for MySQL clients; port 0 picks a free one")
 	flags.StringVar(&options.HTTP, "http", "127.0.0.1:8306", "`address` of the status page, /metrics, /healthz and /readyz; other nodes ask there before they take over")
 	// Gain: a page that memory has lost is read from disk, not from the store: 16 µs if the kernel has it cached,
@@ -226,7 +232,9 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 }
 
 func adviseOnStart(err error) error {
-	if errors.Is(err, objstore.ErrNotAtomic) || errors.Is(err, objstore.ErrBadListing) {
+	if errors.Is(err, logstore.ErrUnfit) {
+		return advise(err, `"varve doctor --store URL --log-stores URLS" tests them. See docs/quick-log.md.`)
+	} else if errors.Is(err, objstore.ErrNotAtomic) || errors.Is(err, objstore.ErrBadListing) {
 		return advise(err, askDoctor)
 	} else if base.IsCorruption(err) {
 		return advise(err, `Put the object back. Otherwise start a node on a new store, and run "varve recover" from a backup, or by ID from this store. See docs/corruption.md.`)

@@ -16,7 +16,7 @@ import (
 // queries are the commands that change nothing, and are polled. Every other command is logged.
 var queries = []string{
 	"status", "top", "nodes", "owners", "suspensions", "history", "database_id", "restore_progress", "upgrade_plan", "list_commits", "import_status",
-	"backup_departures", "backup_progress", "recovery_progress",
+	"backup_departures", "backup_progress", "recovery_progress", "log_stores",
 }
 
 // rounds are the commands that "varve backup --follow" repeats every few seconds, for each database.

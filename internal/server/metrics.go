@@ -56,6 +56,7 @@ func (p *Process) collect(out chan<- prometheus.Metric, mayName bool) {
 	s, ready := metrics.NewSeries(out), p.ready.Load()
 	p.monitor.Collect(s, mayName)
 	p.collectReplicas(s)
+	p.collectLogStores(s)
 	s.Flag("ready", "Whether the node takes clients.", ready && !p.clockDisputed() && !p.store.NotAtomic())
 	s.Flag("store_not_atomic", "Whether the node has stopped committing, because the store let two creates of one name win.", p.store.NotAtomic())
 	s.Flag("etcd_lost", "Whether the node is in a cluster, but out of touch with etcd.", p.cluster != nil && !p.cluster.Directory.Current())

@@ -23,6 +23,7 @@ var commandPrivileges = map[string]account.Staff{
 	"nodes":             account.AnyStaff,
 	"owners":            account.AnyStaff,
 	"replicas":          account.AnyStaff,
+	"log_stores":        account.AnyStaff,
 	"suspensions":       account.AnyStaff,
 	"history":           account.AnyStaff,
 	"database_id":       account.AnyStaff,
@@ -56,6 +57,7 @@ var commandPrivileges = map[string]account.Staff{
 	"set_default_retention": onlySuper,
 	"set_hot_rows":          onlySuper, // these two change what a tenant's reads promise
 	"set_pipeline_hot_rows": onlySuper,
+	"set_log_stores":        onlySuper, // commits go there
 	"set_feed":              onlySuper,
 	"list_commits":          onlySuper,
 	"import_status":         onlySuper, // its errors quote rows

@@ -22,6 +22,7 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/address"
+	"github.com/varvedb/varve/internal/cluster/quicklog"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/cache"
@@ -31,6 +32,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 	"github.com/varvedb/varve/internal/server/metrics"
 	"github.com/varvedb/varve/internal/server/status"
 	"github.com/varvedb/varve/internal/sql/account"
@@ -79,6 +81,11 @@ type Config struct {
 	// BackupStores, unless it is empty, confines backups and recoveries.
 	// Off by default: see --backup-stores in cmd/varve/serve.go.
 	BackupStores []string
+	// LogStores are for the cluster to take on, unless it has made a choice before.
+	// Off by default: see --log-stores in cmd/varve/serve.go.
+	LogStores []string
+	// OpenLogStore is stores.Open, unless a test gives another.
+	OpenLogStore func(ctx context.Context, url string) (objstore.Bucket, error)
 
 	RootPassword string // for a new store
 	TLS          *tls.Config
@@ -119,6 +126,9 @@ type Process struct {
 
 	cfg              Config
 	store            *objstore.Client
+	forks            *address.ForkReader
+	logStores        *logstore.Pool
+	logKeeper        *quicklog.Keeper
 	cache            *cache.Cache
 	env              *db.Env
 	tenants          *quota.Shares
@@ -174,6 +184,7 @@ func Start(ctx context.Context, cfg Config) (*Process, error) {
 		LastingName: layout.Manifest(base.SystemDatabase, 1),
 	})
 	p.onClose(p.store.Close)
+	p.forks = &address.ForkReader{Store: p.store}
 	if !cfg.TrustClock {
 		p.onClose(p.store.Clock().Convene(p.store.Witness()))
 	}
@@ -228,6 +239,9 @@ func (p *Process) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := p.openLogStores(ctx); err != nil {
+		return err
+	}
 	mysqlListener, err := p.listen(p.cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -247,6 +261,9 @@ func (p *Process) start(ctx context.Context) error {
 	}
 
 	if err := p.awaitSystem(ctx, mysqlListener); err != nil {
+		return err
+	}
+	if err := p.logKeeper.Start(ctx); err != nil {
 		return err
 	}
 	if err := p.startSQL(mysqlListener, shares); err != nil {
@@ -317,6 +334,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		return err
 	}
 	p.named.Store(true)
+	p.newLogKeeper()
 	p.spares = takeover.ServeClaims(mux, p.node, env)
 	p.comparer().Serve(mux)
 	p.lifecycleManager = lifecycle.Start(lifecycle.Config{
@@ -521,7 +539,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 		Spill: openSpill(cfg), Store: p.lifecycleManager.Env.Store,
 	})
 	p.onClose(p.engine.Close)
-	p.engine.Feeds().Forks = (&address.ForkReader{Store: p.store}).Read
+	p.engine.Feeds().Forks = p.forks.Read
 	p.hasSQL.Store(true)
 	p.inBackground(p.forgetDropped)
 	watching, stop := context.WithCancel(context.Background())

@@ -26,7 +26,7 @@ const askReport = rpc.Method[struct{}, status.Report]("report")
 func (p *Process) startStatus() {
 	p.gatherer = &status.Gatherer{Sources: status.Sources{
 		Cluster: p.statusWithAbsent, Ask: p.ask, AskActivity: p.askActivity, Size: p.lifecycleManager.Size,
-		Notices: p.suspensionWarnings, System: p.system, Pace: int(p.cfg.Options.Pace.Max),
+		Notices: p.suspensionWarnings, LogStores: p.logKeeper.URLs, System: p.system, Pace: int(p.cfg.Options.Pace.Max),
 		Windows: func(ctx context.Context) ([]lifecycle.Window, error) { return p.lifecycleManager.Windows(ctx, "") },
 	}}
 	if p.cluster != nil {
@@ -64,6 +64,7 @@ func (p *Process) report() status.Report {
 	if warning := clockWarning(p.store.Clock().Status()); warning != "" {
 		warn("%s", warning)
 	}
+	r.Warnings = append(r.Warnings, p.logKeeper.Report().Warnings()...)
 	return r
 }
 
@@ -71,6 +72,8 @@ func (p *Process) addOperatorCommands(commands map[string]session.Command) map[s
 	commands["status"] = session.Command{Columns: []string{"json"}, Run: p.describe}
 	commands["top"] = session.Command{Args: 2, Columns: []string{"json"}, Run: p.top}
 	commands["set_pace"] = session.Command{Args: 2, Run: coded(p.setPace)}
+	commands["log_stores"] = session.Command{Columns: []string{"json"}, Run: p.describeLogStores}
+	commands["set_log_stores"] = session.Command{Args: 1, Run: p.setLogStores}
 	commands["set_hot_rows"] = session.Command{Args: 2, Run: coded(p.setHotRows)}
 	commands["set_pipeline_hot_rows"] = session.Command{Args: 2, Run: coded(p.setPipelineHotRows)}
 	return commands

@@ -203,7 +203,7 @@ func TestPaceReachesTheLog(t *testing.T) {
 }
 
 func TestAlertsAndTheGuideMatchTheMetrics(t *testing.T) {
-	cfg := config(simstore.NewMemory(), "127.0.0.1:0", "")
+	cfg, _ := withLogStores(t)
 	cfg.CertificateExpiries = func() map[string]time.Time { return map[string]time.Time{"clients": time.Now()} }
 	p, err := startWith(t.Context(), t, cfg)
 	must(t, err)
@@ -213,6 +213,7 @@ func TestAlertsAndTheGuideMatchTheMetrics(t *testing.T) {
 		`varve_database_commit_wait_seconds_count{database="d"} 1`,
 		// varve bench reads these.
 		"varve_restarts_total ", "varve_store_dollars_total ", `varve_store_requests_total{kind="create"} `, `varve_store_bytes_total{direction="read"} `,
+		`varve_log_store_requests_total{kind="create",store=`, `varve_log_store_dollars_total{store=`,
 	} {
 		if !strings.Contains(metrics, "\n"+want) {
 			t.Errorf("/metrics lacks %s", want)

@@ -133,6 +133,15 @@ func (f *ForkReader) Read(ctx context.Context) ([]Fork, error) {
 	return forks, err
 }
 
+// Adoption names the last fork, and is empty if there is none. It changes exactly when the bucket is adopted in its own right.
+func (f *ForkReader) Adoption(ctx context.Context) (string, error) {
+	forks, err := f.Read(ctx)
+	if len(forks) == 0 {
+		return "", err
+	}
+	return hex.EncodeToString(forks[len(forks)-1].Nonce[:]), nil
+}
+
 // provedNewest repeats the newest record, since only a create shows that the store hides no later one.
 func provedNewest(ctx context.Context, store *objstore.Client) (record, error) {
 	r, err := newest(ctx, store, record{})

@@ -32,15 +32,14 @@ func (l location) expiresUnder(rule types.LifecycleRule) bool {
 		return false
 	}
 	//lint:ignore SA1019 Stores still return rules that were written in the old form.
-	prefix := rule.Prefix
+	prefix, tagged := rule.Prefix, false
 	if f := rule.Filter; f != nil && f.And != nil {
-		if prefix = f.And.Prefix; len(f.And.Tags) > 0 {
-			return false
-		}
+		prefix, tagged = f.And.Prefix, len(f.And.Tags) > 0
 	} else if f != nil {
-		if prefix = f.Prefix; f.Tag != nil {
-			return false
-		}
+		prefix, tagged = f.Prefix, f.Tag != nil
+	}
+	if tagged {
+		return false
 	}
 	return strings.HasPrefix(l.prefix, aws.ToString(prefix)) || strings.HasPrefix(aws.ToString(prefix), l.prefix)
 }

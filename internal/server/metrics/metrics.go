@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -135,6 +136,15 @@ func (s Series) sharedLogs(env *db.Env) {
 	s.counters("shared_logs_total", "Shared logs that were started; closed by another node, to take a member; or replaced by this one.", "event",
 		map[string]int64{"started": stats.Started, "lost": stats.Lost, "retired": stats.Retired})
 	s.Counter("shared_log_dollars_total", "What the requests of shared logs cost at S3's prices. The node's total includes it.", env.Store.For(sharedlog.Tenant).Stats().Dollars())
+}
+
+// LogStore sends the series of one of the cluster's log stores.
+func (s Series) LogStore(url string, failing bool, stats objstore.Stats) {
+	s = s.with("store", url)
+	s.Flag("log_store_failing", "Whether the log store has stopped answering this node, or has lost its marker.", failing)
+	s.counters("log_store_requests_total", "Requests sent to the log store.", "kind",
+		map[string]int64{"create": stats.Creates, "get": stats.Gets, "list": stats.Lists, "delete": stats.Deletes})
+	s.Counter("log_store_dollars_total", "What the requests and their bytes cost at the prices of S3 Express One Zone.", logstore.Dollars(stats))
 }
 
 func (s Series) storeHealth(store *objstore.Client) {

@@ -54,6 +54,8 @@ type Sources struct {
 	Windows     func(context.Context) ([]lifecycle.Window, error)
 	// Notices, if it is not nil, returns warnings that are about the cluster and not one node.
 	Notices func() []string
+	// LogStores, if it is not nil, returns the URLs of the cluster's.
+	LogStores func() []string
 	// Pace is that of databases that have none of their own.
 	Pace int
 }
@@ -80,6 +82,9 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 	members, state := g.Cluster(), g.System.Last()
 	s := Status{Time: time.Now().UTC(), Warnings: []string{}, StepSeconds: metrics.Step.Seconds(), keyless: map[string]string{}}
 	s.describeStore(state)
+	if g.LogStores != nil {
+		s.Store.LogStores = g.LogStores()
+	}
 	var reader sync.WaitGroup
 	reader.Go(func() { s.Windows = g.windows.get(ctx, state.Version, g.Windows) })
 	var sizes map[base.DatabaseID]activity.Size

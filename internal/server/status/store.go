@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/version"
@@ -19,6 +20,8 @@ type Store struct {
 	RetentionSeconds float64 `json:"retention_seconds"`
 	ReadOnly         bool    `json:"read_only"`
 	SuperReadOnly    bool    `json:"super_read_only"`
+	// LogStores are the URLs of the stores that the cluster has chosen for a quick log.
+	LogStores []string `json:"log_stores,omitempty"`
 }
 
 func (s *Status) describeStore(state *system.State) {
@@ -45,6 +48,9 @@ func (s Store) write(out io.Writer) {
 		fmt.Fprintf(out, "; default retention %s", formatRetention(time.Duration(s.RetentionSeconds)*time.Second))
 	}
 	fmt.Fprintln(out)
+	if len(s.LogStores) > 0 {
+		fmt.Fprintln(out, "Log     ", strings.Join(s.LogStores, "\n         "))
+	}
 }
 
 func formatRetention(retention time.Duration) string {

@@ -22,6 +22,8 @@ type ClusterSettings struct {
 	// Journal: journal/upgrades.md, under "Read-only modes".
 	ReadOnly      bool `json:"readOnly,omitempty"`
 	SuperReadOnly bool `json:"superReadOnly,omitempty"`
+	// LogStores is off by default: see --log-stores in cmd/varve/serve.go.
+	LogStores LogStores `json:"logStores,omitzero"`
 }
 
 // ClusterChange replaces the ClusterSettings, which must be Old. If New is the same, it is only a condition.

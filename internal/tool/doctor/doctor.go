@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // A node races a few creates as it starts. A store that only sometimes lets two win needs more.
@@ -26,20 +27,28 @@ const probeRounds = 5
 type Report struct {
 	Checks      []Check      `json:"checks"`
 	Predictions []Prediction `json:"predictions"`
+	// QuickPredictions are for the log stores, if there are any.
+	QuickPredictions []Prediction `json:"quick_predictions,omitempty"`
 }
 
 // Check is the outcome of one test.
 type Check struct {
-	Name   string `json:"name"`
-	Passed bool   `json:"passed"`
-	Detail string `json:"detail"`
+	Name string `json:"name"`
+	// LogStore is the URL of the one that was tested, or empty for the main store.
+	LogStore string `json:"log_store,omitempty"`
+	Passed   bool   `json:"passed"`
+	Detail   string `json:"detail"`
+	// Advice is the cure for a failure. A check that has passed may have some too.
 	Advice string `json:"advice,omitempty"`
 }
 
 // Config says what to test.
 type Config struct {
 	Bucket objstore.Bucket
-	Pace   wal.Pace
+	// LogStores are the URLs of any to test as well, which are opened through Pool.
+	LogStores []string
+	Pool      *logstore.Pool
+	Pace      wal.Pace
 	// Clock is the machine's, if it is nil.
 	Clock clock.Clock
 	// Timeout bounds each check.
@@ -50,52 +59,89 @@ type Config struct {
 
 type examination struct {
 	Config
-	client  *objstore.Client
-	litter  []string
-	creates []time.Duration // how long each small one took
+	client         *objstore.Client
+	litter         []string
+	creates, reads []time.Duration // how long each small one took
 }
+
+// step is a check that has yet to be made.
+type step struct {
+	name   string
+	run    func(context.Context) (detail string, err error)
+	advice string
+}
+
+// suggestion is the error of a check that passes, but has advice.
+type suggestion string
+
+func (s suggestion) Error() string { return string(s) }
+
+const (
+	adviceOnAtomicity = "The store must refuse to create a name that is taken (on S3, with 412 for If-None-Match: *)."
+	adviceOnMissing   = "No database would open after a crash. On S3, grant s3:ListBucket on the whole bucket, with no condition on the prefix."
+	adviceOnFailures  = "The store is failing too many requests to be measured. Try again, or look at its own health."
+	adviceOnDeletes   = "The credentials must allow deleting (on S3, s3:DeleteObject), or the log and old history would pile up for ever."
+)
 
 // Examine returns the failure of a check both in the report and as its error.
 func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 	e := &examination{Config: cfg, client: objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock})}
-	defer func() { // what this leaves, the next node to start will delete
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
-		defer cancel()
-		e.client.Delete(ctx, e.litter)
-	}()
-	for _, step := range []struct {
-		name   string
-		run    func(context.Context) (detail string, err error)
-		advice string
-	}{
+	defer e.tidy(ctx)
+	err := e.perform(ctx, &report, "", []step{
 		{"list", e.list, "Check the URL, the region and the credentials: see docs/stores.md. They must allow listing (on S3, s3:ListBucket)."},
 		{"write, read", e.writeAndRead, "The credentials must allow writing and reading (on S3, s3:PutObject and s3:GetObject), and the use of any KMS key. A directory must be writable."},
-		{"atomic create", e.race, "The store must refuse to create a name that is taken (on S3, with 412 for If-None-Match: *)."},
-		{"missing name", e.missing, "No database would open after a crash. On S3, grant s3:ListBucket on the whole bucket, with no condition on the prefix."},
+		{"atomic create", e.race, adviceOnAtomicity},
+		{"missing name", e.missing, adviceOnMissing},
 		{"listing order", e.order, "Recovery and collection need listings in order, from start-after. See docs/stores.md for stores that lack them."},
 		{"clock", e.clock, "Set this machine's clock, and the store's, by NTP. Let no proxy change the Date header."},
-		{"small writes", e.timeCreates, "The store is failing too many requests to be measured. Try again, or look at its own health."},
-		{"small reads", e.timeReads, "The store is failing too many requests to be measured. Try again, or look at its own health."},
+		{"small writes", e.timeCreates, adviceOnFailures},
+		{"small reads", e.timeReads, adviceOnFailures},
 		{"large objects", e.timeTransfers, "Checkpoints write objects of this size. Look for a proxy that limits them, or a slow link."},
-		{"delete", e.delete, "The credentials must allow deleting (on S3, s3:DeleteObject), or the log and old history would pile up for ever."},
-	} {
-		limited, cancel := context.WithTimeout(ctx, cfg.Timeout)
-		detail, err := step.run(limited)
-		cancel()
-		check := Check{Name: step.name, Passed: err == nil, Detail: detail}
-		if ctx.Err() != nil {
-			return report, ctx.Err()
-		} else if err != nil {
-			check.Detail, check.Advice = err.Error(), adviceFor(err, step.advice, len(report.Checks) > 0)
-		}
-		report.Checks = append(report.Checks, check)
-		cfg.OnCheck(check)
+		{"versioning", e.versioning, ""},
+		{"delete", e.delete, adviceOnDeletes},
+	})
+	if err != nil {
+		return report, err
+	}
+	if len(cfg.LogStores) > 0 {
+		stores, err := e.examineLogStores(ctx, &report)
 		if err != nil {
 			return report, err
 		}
+		report.QuickPredictions = predictAll(logModel{cfg.Pace, quickSegment(stores), quickDollars(len(stores))})
 	}
-	report.Predictions = predictAll(cfg.Pace, e.creates)
+	report.Predictions = predictAll(inMainStore(cfg.Pace, e.creates))
 	return report, nil
+}
+
+// perform makes checks until one fails.
+func (e *examination) perform(ctx context.Context, report *Report, logStore string, steps []step) error {
+	for i, step := range steps {
+		limited, cancel := context.WithTimeout(ctx, e.Timeout)
+		detail, err := step.run(limited)
+		cancel()
+		check := Check{Name: step.name, LogStore: logStore, Passed: true, Detail: detail}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if advice, passed := errors.AsType[suggestion](err); passed {
+			check.Advice = string(advice)
+		} else if err != nil {
+			check.Passed, check.Detail, check.Advice = false, err.Error(), adviceFor(err, step.advice, i > 0)
+		}
+		report.Checks = append(report.Checks, check)
+		e.OnCheck(check)
+		if !check.Passed {
+			return err
+		}
+	}
+	return nil
+}
+
+// tidy deletes what a failed check has left. What this leaves, the next node to test the store will delete.
+func (e *examination) tidy(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+	defer cancel()
+	e.client.Delete(ctx, e.litter)
 }
 
 // adviceFor tells a store that is unsafe from one that is slow. One that has never answered is more likely the wrong one.
@@ -103,6 +149,8 @@ func adviceFor(err error, usual string, hasAnswered bool) string {
 	switch {
 	case errors.Is(err, objstore.ErrNotAtomic):
 		return "Varve would lose data here. Use a store that honours If-None-Match: * on PUT, with no cache or proxy that drops it."
+	case errors.Is(err, objstore.ErrZonal):
+		return "The main store must span zones." + seeQuickLog
 	case errors.Is(err, context.DeadlineExceeded) && hasAnswered:
 		return "The check ran out of time, which does not show that the store is unsafe. Raise --timeout, or look at the store's health and the link to it."
 	}
@@ -121,6 +169,9 @@ func noise(size int) []byte {
 }
 
 func (e *examination) list(ctx context.Context) (string, error) {
+	if err := objstore.RefuseZonal(e.Bucket); err != nil {
+		return "", err
+	}
 	entries, err := e.client.List(ctx, "", "", 1)
 	if len(entries) > 0 {
 		return "the store answers, and has objects under this prefix", err
@@ -200,6 +251,23 @@ func errDatesDiffer(status clock.Status) error {
 		outcome = "a node would refuse commits"
 	}
 	return fmt.Errorf("the store's dates differ from this machine's clock by about %v, so %s", status.Skew.Abs().Round(100*time.Millisecond), outcome)
+}
+
+// versioning passes either way. Only Varve should delete, and versioning is the guard against a mistake.
+func (e *examination) versioning(ctx context.Context) (string, error) {
+	const advice = suggestion("Turn versioning on, and expire noncurrent versions. If somebody deletes the last segment of a node that has just died, " +
+		"its commits are lost without an error, and nothing else can bring them back. See docs/stores.md.")
+	configured, ok := e.Bucket.(objstore.Configured)
+	if !ok {
+		return "the store does not say whether it keeps deleted objects", advice
+	}
+	switch on, err := configured.Versioned(ctx); {
+	case err != nil:
+		return fmt.Sprintf("the store does not say whether it keeps deleted objects: %v", err), advice
+	case !on:
+		return "it is off, so an object that is deleted by mistake is gone", advice
+	}
+	return "it is on, so an object that is deleted by mistake can be brought back", nil
 }
 
 func (e *examination) delete(ctx context.Context) (string, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // undeletable is a bucket whose policy lacks one permission.
@@ -172,6 +174,70 @@ func TestAStoreFailsIfItsDatesWouldRaiseADoubt(t *testing.T) {
 			if refused := last.Name == "clock" && strings.Contains(last.Detail, "dates differ"); refused != (ahead != 0) || refused != (err != nil) || left > 0 {
 				t.Errorf("%s with dates %v ahead: the last check is %+v, and %d objects are left", habit, ahead, last, left)
 			}
+		}
+	}
+}
+
+// examineWithLogStores spoils the second of three.
+func examineWithLogStores(t *testing.T, spoil func(*simstore.Faults)) (report Report, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		stores := simstore.NewLogStores(3, 1)
+		defer stores.Close()
+		pool := stores.Pool("doctor")
+		defer pool.Close()
+		faults := simstore.Zonal()
+		spoil(&faults)
+		stores.Stores[1].SetFaults(faults)
+		report, err = Examine(t.Context(), Config{
+			Bucket: simstore.NewMemory(), LogStores: stores.Set.URLs(), Pool: pool, Clock: clock.Runtime(), Pace: wal.DefaultPace, Timeout: 20 * time.Second, OnCheck: func(Check) {},
+		})
+		if left := stores.Stores[0].Stats().Objects; left != 1 {
+			t.Errorf("a log store has %d objects, with its marker", left)
+		}
+	})
+	return report, err
+}
+
+// journal/quick-log.md has a segment at p50 6.4 ms and p99 10.7 ms on such stores, and at 11.5 and 17.7 without one of them.
+func TestPredictionsForLogStores(t *testing.T) {
+	for _, c := range []struct {
+		latency  simstore.Delay
+		p50, p99 float64
+	}{{simstore.Zonal().Latency, 6.4, 10.7}, {simstore.Fixed(100 * time.Millisecond), 11.5, 17.7}} {
+		report, err := examineWithLogStores(t, func(f *simstore.Faults) { f.Latency = c.latency })
+		if err != nil {
+			t.Fatal(err)
+		}
+		const perSegment = (3*0.00113 + 2*0.00003) / 1000 * 730 * 3600
+		near := func(got, want float64) bool { return math.Abs(got-want) < want/5 }
+		quiet, busy := report.QuickPredictions[0], report.QuickPredictions[4]
+		if !near(quiet.P50Millis, c.p50) || !near(quiet.P99Millis, c.p99) || !near(busy.DollarsPerMonth, busy.RequestsPerSecond*perSegment) {
+			t.Errorf("predicted %+v and %+v", quiet, busy)
+		}
+	}
+}
+
+func TestALogStoreThatShowsDeletedObjectsFails(t *testing.T) {
+	report, err := examineWithLogStores(t, func(f *simstore.Faults) { f.StaleDeletes = simstore.Fixed(time.Second) })
+	if last := report.Checks[len(report.Checks)-1]; !errors.Is(err, logstore.ErrUnfit) || last.Name != "fresh reads" || last.LogStore != "sim://log-1" {
+		t.Errorf("ended with %+v: %v", last, err)
+	}
+}
+
+type configured struct {
+	objstore.Bucket
+	versioned bool
+}
+
+func (configured) ExpiryRules(context.Context) ([]string, error) { return nil, nil }
+func (b configured) Versioned(context.Context) (bool, error)     { return b.versioned, nil }
+
+func TestVersioningIsAdvisedUnlessItIsOn(t *testing.T) {
+	for _, on := range []bool{false, true} {
+		report, _, err := examine(t, simstore.Faults{}, func(b objstore.Bucket) objstore.Bucket { return configured{b, on} })
+		check := report.Checks[slices.IndexFunc(report.Checks, func(c Check) bool { return c.Name == "versioning" })]
+		if err != nil || !check.Passed || strings.Contains(check.Advice, "Turn versioning on") == on {
+			t.Errorf("with versioning %v: %+v, %v", on, check, err)
 		}
 	}
 }

@@ -78,8 +78,8 @@ func (e *examination) timeCreates(ctx context.Context) (summary string, err erro
 	return summary, err
 }
 
-func (e *examination) timeReads(ctx context.Context) (string, error) {
-	_, summary, err := timeEach(ctx, e.litter[len(e.litter)-samples:], func(ctx context.Context, name string) error {
+func (e *examination) timeReads(ctx context.Context) (summary string, err error) {
+	e.reads, summary, err = timeEach(ctx, e.litter[len(e.litter)-samples:], func(ctx context.Context, name string) error {
 		_, err := e.Bucket.Get(ctx, name, objstore.Range{})
 		if errors.Is(err, objstore.ErrNotFound) {
 			return nil // its create failed, but this is an answer too

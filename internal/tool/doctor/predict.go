@@ -20,17 +20,35 @@ type Prediction struct {
 	DollarsPerMonth   float64 `json:"dollars_per_month"`
 }
 
-func predictAll(pace wal.Pace, creates []time.Duration) (all []Prediction) {
+// logModel is what a prediction needs to know of a log.
+type logModel struct {
+	pace    wal.Pace
+	segment func(*rand.Rand) time.Duration // draws how long one takes to be won
+	dollars func(segments int64) float64
+}
+
+// inMainStore gives each segment one of the measured times.
+func inMainStore(pace wal.Pace, creates []time.Duration) logModel {
+	return logModel{pace,
+		func(random *rand.Rand) time.Duration { return pick(random, creates) },
+		func(segments int64) float64 { return objstore.Stats{Creates: segments}.Dollars() },
+	}
+}
+
+func pick(random *rand.Rand, times []time.Duration) time.Duration {
+	return times[random.IntN(len(times))]
+}
+
+func predictAll(log logModel) (all []Prediction) {
 	for _, rate := range []float64{1, 10, 100, 1000, 5000} {
-		all = append(all, predict(pace, creates, rate))
+		all = append(all, predict(log, rate))
 	}
 	return all
 }
 
-// predict plays commits that arrive at random against the log's own pacer. Each
-// segment takes one of the measured times, and a commit is durable when the first
-// of the segments sent after it lands. It leaves out the hedges of a quiet log.
-func predict(pace wal.Pace, creates []time.Duration, rate float64) Prediction {
+// predict plays commits that arrive at random against the log's own pacer. A commit is durable
+// when the first of the segments sent after it lands. It leaves out the hedges of a quiet log.
+func predict(log logModel, rate float64) Prediction {
 	const commits = 200_000
 	random := rand.New(rand.NewPCG(1, 2))
 	arrivals, now := make([]time.Duration, commits), time.Duration(0)
@@ -38,13 +56,13 @@ func predict(pace wal.Pace, creates []time.Duration, rate float64) Prediction {
 		now += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
 		arrivals[i] = now
 	}
-	sends := pace.Schedule(arrivals)
+	sends := log.pace.Schedule(arrivals)
 	requests := float64(len(sends)) / now.Seconds()
 
 	waits, landed := make([]time.Duration, commits), time.Duration(math.MaxInt64)
 	for i, arrival := range slices.Backward(arrivals) {
 		for ; len(sends) > 0 && sends[len(sends)-1] >= arrival; sends = sends[:len(sends)-1] {
-			landed = min(landed, sends[len(sends)-1]+creates[random.IntN(len(creates))])
+			landed = min(landed, sends[len(sends)-1]+log.segment(random))
 		}
 		waits[i] = landed - arrival
 	}
@@ -52,6 +70,6 @@ func predict(pace wal.Pace, creates []time.Duration, rate float64) Prediction {
 	return Prediction{
 		CommitsPerSecond: rate, P50Millis: quantileMillis(waits, 0.5), P99Millis: quantileMillis(waits, 0.99),
 		RequestsPerSecond: math.Round(10*requests) / 10,
-		DollarsPerMonth:   math.Round(objstore.Stats{Creates: int64(requests * objstore.BillingMonth.Seconds())}.Dollars()),
+		DollarsPerMonth:   math.Round(log.dollars(int64(requests * objstore.BillingMonth.Seconds()))),
 	}
 }

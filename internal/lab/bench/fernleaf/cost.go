@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,6 +26,10 @@ type Cost struct {
 	BytesWritten float64 `json:"store_bytes_written,omitzero"`
 	BytesRead    float64 `json:"store_bytes_read,omitzero"`
 	Dollars      float64 `json:"store_dollars,omitzero"`
+	// These are for all the log stores together, if there are any.
+	LogPuts    float64 `json:"log_store_puts,omitzero"`
+	LogGets    float64 `json:"log_store_gets,omitzero"`
+	LogDollars float64 `json:"log_store_dollars,omitzero"`
 	// Only "varve dev --zone-delay" reports this.
 	ZoneBytes float64 `json:"bytes_across_zones,omitzero"`
 }
@@ -39,7 +44,10 @@ const (
 // ZoneBytesMetric counts the bytes that have passed between the zones of "varve dev".
 const ZoneBytesMetric = "varve_dev_zone_bytes_total"
 
-// counters are summed over all servers.
+// logStoreLabel matches the label that tells log stores apart.
+var logStoreLabel = regexp.MustCompile(`,store="[^"]*"|\{store="[^"]*"\}`)
+
+// counters are summed over all servers, and all log stores.
 type counters map[string]float64
 
 // costOf returns nil if a server was restarted in between.
@@ -57,6 +65,9 @@ func costOf(before, after counters, units int64) *Cost {
 		BytesWritten:    each(`varve_store_bytes_total{direction="written"}`),
 		BytesRead:       each(`varve_store_bytes_total{direction="read"}`),
 		Dollars:         each("varve_store_dollars_total"),
+		LogPuts:         each(`varve_log_store_requests_total{kind="create"}`),
+		LogGets:         each(`varve_log_store_requests_total{kind="get"}`),
+		LogDollars:      each("varve_log_store_dollars_total"),
 		ZoneBytes:       each(ZoneBytesMetric),
 	}
 }
@@ -109,7 +120,7 @@ func (c counters) addMetrics(ctx context.Context, address string) error {
 	for lines.Scan() {
 		name, text, _ := strings.Cut(lines.Text(), " ")
 		if value, err := strconv.ParseFloat(text, 64); err == nil {
-			c[name] += value
+			c[logStoreLabel.ReplaceAllString(name, "")] += value
 		}
 	}
 	return lines.Err()

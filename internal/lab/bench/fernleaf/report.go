@@ -172,6 +172,9 @@ func (t *Traffic) printCost(out io.Writer, workload Workload) {
 		fmt.Fprintf(out, ", %.3f restarts in the server\n", c.Restarts)
 		fmt.Fprintf(out, "%15s %.4f PUTs, %.4f GETs, %.0f bytes written, %.0f read, $%.2g\n", "", c.Puts, c.Gets, c.BytesWritten, c.BytesRead, c.Dollars)
 		fmt.Fprintf(out, "store           %.0f PUT/s, %.0f GET/s, $%.0f a month in requests", c.Puts*perSecond, c.Gets*perSecond, c.Dollars*perSecond*secondsInMonth)
+		if c.LogPuts > 0 {
+			fmt.Fprintf(out, "\nlog stores      %.0f PUT/s, %.0f GET/s, $%.0f a month in requests and bytes", c.LogPuts*perSecond, c.LogGets*perSecond, c.LogDollars*perSecond*secondsInMonth)
+		}
 	}
 	fmt.Fprintln(out)
 }
