@@ -49,7 +49,7 @@ type serveOptions struct {
 }
 
 func newServeCommand() *cobra.Command {
-	options := serveOptions{Config: server.Config{MemoryBytes: 8 << 30, Options: db.Options{Pace: wal.DefaultPace}}}
+	options := serveOptions{Config: server.Config{MemoryBytes: 8 << 30, Options: db.Options{Pace: wal.DefaultPace, WholeBytes: db.DefaultWholeBytes}}}
 	cmd := &cobra.Command{
 		Use:   "serve --store URL",
 		Short: "Serve a store's databases to MySQL clients",

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"reflect"
 	"sync/atomic"
 	"testing"
 
@@ -20,6 +21,8 @@ import (
 )
 
 var writeBucket = flag.String("write-bucket", "", "`name` of a bucket to add to testdata")
+
+var sampleStatistics = Statistics{3: []byte("three"), 300: []byte("three hundred")}
 
 // samples yields the items of every sample bucket. Nothing here decodes their bytes.
 func samples(yield func(pack.Item, []byte) bool) {
@@ -54,7 +57,7 @@ func (f fixture) writeSamples(dir string) {
 	}
 	f.must(v.Write(f.Context(), f.NewID, always))
 	f.must(os.MkdirAll(dir, 0o755))
-	f.must(os.WriteFile(filepath.Join(dir, "map"), s.EncodeMap(btree.HeatMap{}), 0o644))
+	f.must(os.WriteFile(filepath.Join(dir, "map"), sampleStatistics.Wrap(s.EncodeMap(btree.HeatMap{})), 0o644))
 	for name := range s.Names() {
 		data, err := f.Client.Read(f.Context(), name, objstore.Range{}, nil)
 		f.must(err)
@@ -67,6 +70,9 @@ func (f fixture) loadSamples(dir string) {
 	f.must(err)
 	_, refs, err := DecodeMap(data)
 	f.must(err)
+	if _, got, _ := CutStatistics(data); filepath.Base(dir) != "0.3.0" && !reflect.DeepEqual(got, sampleStatistics) {
+		f.Errorf("%s has the statistics %v", dir, got)
+	}
 	for _, ref := range refs {
 		name := layout.Bundle(f.Lineage.DB, ref.ID)
 		data, err := os.ReadFile(filepath.Join(dir, path.Base(name)))

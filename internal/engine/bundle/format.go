@@ -131,6 +131,9 @@ func (s *Set) EncodeMap(m btree.HeatMap) []byte {
 
 // DecodeMap checks and decodes what EncodeMap returned.
 func DecodeMap(object []byte) (m btree.HeatMap, refs []Ref, err error) {
+	if object, _, err = CutStatistics(object); err != nil {
+		return m, nil, err
+	}
 	if bytes.HasPrefix(object, []byte(listFormat.Magic)) {
 		if object, refs, err = decodeList(object); err != nil {
 			return m, nil, err

@@ -55,9 +55,19 @@ type Options struct {
 	Sizes           checkpoint.Sizes
 	// HeatEvery is the least time between heat maps.
 	HeatEvery time.Duration
+	// WholeBytes is the size, of its keys and values, up to which a database is fetched whole when it opens.
+	//
+	// Gain: the first page of a small, cold application waits for the store once, and not once for each table.
+	// The zero value is off so that tests, whose databases are all small, can read cold pages.
+	// Turn it on in a node that serves clients. varve serve always does, with DefaultWholeBytes.
+	// Journal: journal/small-databases.md.
+	WholeBytes int64
 	// FoldPinsAt is how many pins a manifest has before they are folded. Simulations lower it.
 	FoldPinsAt int
 }
+
+// DefaultWholeBytes is about a megabyte as stored, which one request brings in little more time than it would one page.
+const DefaultWholeBytes = 4 << 20
 
 // complete fills in the defaults, and checks the rest.
 func (o *Options) complete(env *Env) error {

@@ -24,8 +24,18 @@ func idleAt(ctx context.Context) uint64 {
 }
 
 // readFirstPages caches those on the way to the lowest keys, which hold the schema that every statement starts with.
-func (r *replayer) readFirstPages(ctx context.Context, m *manifest.Manifest) {
+// Of a small database it reads only the root, since the rest comes all at once when the database has opened.
+func (r *replayer) readFirstPages(ctx context.Context, m *manifest.Manifest, small bool) {
 	ctx, cancel := context.WithTimeout(ctx, firstPagesLimit)
 	defer cancel()
-	m.Checkpoint.Keys(r.pages).Get(ctx, []byte{0})
+	if small {
+		r.pages.Read(ctx, m.Checkpoint.Data.Page)
+	} else {
+		m.Checkpoint.Keys(r.pages).Get(ctx, []byte{0})
+	}
+}
+
+// fetchesWhole reports whether a database is small enough for Options.WholeBytes, and has more than one page.
+func (o *Options) fetchesWhole(m *manifest.Manifest) bool {
+	return m.Checkpoint.Data.Level > 0 && m.Checkpoint.Data.Bytes <= o.WholeBytes && o.WholeBytes > 0
 }

@@ -159,8 +159,8 @@ func claimEpoch(ctx context.Context, r *replayer, m *manifest.Manifest, opts Opt
 	if m.Released() {
 		reading.Go(func() { r.catchUp(readCtx, m) }) // the takeover does it again, and minds errors
 	}
-	if m.Number == idleAt(ctx) {
-		reading.Go(func() { r.readFirstPages(readCtx, m) })
+	if small := opts.fetchesWhole(m); small || m.Number == idleAt(ctx) {
+		reading.Go(func() { r.readFirstPages(readCtx, m, small) })
 	}
 	chain, err := manifest.Claim(ctx, r.log.Store, r.env.Clock, m, r.env.Owner, wal.Epoch{Window: opts.Window, Lease: opts.Lease}, check)
 	if err != nil || chain.Current().Number != m.Number+1 {

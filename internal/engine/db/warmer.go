@@ -31,9 +31,15 @@ const (
 	handoverMapLimit, handoverBundleLimit = 5 * time.Second, time.Second
 )
 
+// inheritance is what has been loaded of the last owner's.
+type inheritance struct {
+	loadedBytes atomic.Int64 // of its working set
+	statistics  statistics
+}
+
 // warm loads what m's heat map names, behind every other request: first from
 // those of its bundles that are newer than after, and then from the tree.
-func warm(ctx context.Context, store *objstore.Client, c *cache.Cache, pages *pack.Store, m *manifest.Manifest, after base.ObjectID, loaded *atomic.Int64) (*bundle.Set, error) {
+func warm(ctx context.Context, store *objstore.Client, c *cache.Cache, pages *pack.Store, m *manifest.Manifest, after base.ObjectID, loaded *inheritance) (*bundle.Set, error) {
 	bundles := bundle.NewSet(m.DB, store, c, pages)
 	if m.Heat == (manifest.HeatRef{}) {
 		return bundles, nil
@@ -41,11 +47,15 @@ func warm(ctx context.Context, store *objstore.Client, c *cache.Cache, pages *pa
 	ctx = objstore.WithPriority(ctx, objstore.PriorityWarmUp)
 	var heat btree.HeatMap
 	var refs []bundle.Ref
-	_, err := store.Peek(ctx, layout.Heat(m.DB, m.Heat.ID), objstore.Range{}, func(data []byte) (err error) {
+	_, err := store.Peek(ctx, layout.Heat(m.DB, m.Heat.ID), objstore.Range{}, func(data []byte) error {
 		if codec.Sum(data) != m.Heat.Sum {
 			return codec.ErrChecksum
 		}
-		heat, refs, err = bundle.DecodeMap(data)
+		data, planners, err := bundle.CutStatistics(data)
+		if err == nil {
+			loaded.statistics.inherit(planners)
+			heat, refs, err = bundle.DecodeMap(data)
+		}
 		return err
 	})
 	if errors.Is(err, objstore.ErrNotFound) {
@@ -54,7 +64,7 @@ func warm(ctx context.Context, store *objstore.Client, c *cache.Cache, pages *pa
 		return bundles, err
 	}
 	refs = slices.DeleteFunc(refs, func(r bundle.Ref) bool { return r.ID.Compare(after) < 0 })
-	return bundles, bundles.Warm(ctx, btree.Open(pages, m.Checkpoint.Data), heat, refs, loaded)
+	return bundles, bundles.Warm(ctx, btree.Open(pages, m.Checkpoint.Data), heat, refs, &loaded.loadedBytes)
 }
 
 // standbyWarmer keeps a standby's cache warm.
@@ -74,7 +84,7 @@ func (w *standbyWarmer) close() { w.spare.Close() }
 func (w *standbyWarmer) warm(ctx context.Context, m *manifest.Manifest, moving bool) error {
 	store, after := w.env.StoreFor(m.DB), base.ObjectID{}
 	load := func(ctx context.Context, c *cache.Cache) error {
-		_, err := warm(ctx, store, c, pack.NewStore(store, c, m.Lineage), m, after, new(atomic.Int64))
+		_, err := warm(ctx, store, c, pack.NewStore(store, c, m.Lineage), m, after, new(inheritance))
 		return err
 	}
 	if !moving {
@@ -89,12 +99,12 @@ func (w *standbyWarmer) warm(ctx context.Context, m *manifest.Manifest, moving b
 type warmer struct {
 	*tenure
 	archiver *archiver
+	inheritance
 
-	inUse       signal                 // there has been a reader since the last heat map
-	handovers   chan chan error        // requests for PrepareHandover. One that is waiting cuts bundling short.
-	warm        atomic.Bool            // what the heat map named has been loaded
-	loadedBytes atomic.Int64           // of that, so far
-	expired     atomic.Pointer[string] // the last map or bundle that the collector has deleted
+	inUse     signal                 // there has been a reader since the last heat map
+	handovers chan chan error        // requests for PrepareHandover. One that is waiting cuts bundling short.
+	warm      atomic.Bool            // what the heat map named has been loaded
+	expired   atomic.Pointer[string] // the last map or bundle that the collector has deleted
 
 	// These belong to run.
 	bundles    *bundle.Set
@@ -118,6 +128,7 @@ func (d *DB) ForgetHeat(through string) { d.warmer.expired.Store(&through) }
 // that a cold cache does not replace a good map with a poor one.
 func (w *warmer) run() {
 	defer w.env.Cache.Own(w.log.Lineage)()
+	w.loadIfSmall()
 	w.warmUp()
 	var loading sync.WaitGroup
 	defer loading.Wait()
@@ -146,12 +157,19 @@ func (w *warmer) run() {
 func (w *warmer) warmUp() {
 	var err error
 	start, m := time.Now(), w.chain.Current()
-	w.bundles, err = warm(w.ctx, w.log.Store, w.env.Cache, w.pages, m, base.ObjectID{}, &w.loadedBytes)
+	w.bundles, err = warm(w.ctx, w.log.Store, w.env.Cache, w.pages, m, base.ObjectID{}, &w.inheritance)
 	w.warn("could not warm the cache", err)
 	if err == nil && m.Heat != (manifest.HeatRef{}) {
 		w.logger.Info("cache is warm", "took", time.Since(start).Round(time.Millisecond), "bytes", w.loadedBytes.Load())
 	}
 	w.warm.Store(true)
+}
+
+// loadIfSmall fetches a small database whole. That takes a few requests, where its first statements would each wait for the store in turn.
+func (w *warmer) loadIfSmall() {
+	if m := w.chain.Current(); w.opts.fetchesWhole(m) {
+		w.warn("could not load the database whole", btree.Open(w.pages, m.Checkpoint.Data).LoadWhole(w.ctx))
+	}
 }
 
 // levelLoop loads the levels of the tree that lookups keep missing, each at most once.
@@ -209,6 +227,9 @@ func (w *warmer) saveHeat(bundleLimit time.Duration) error {
 		return err
 	}
 	data := w.bundles.EncodeMap(heat)
+	if w.mayWrite(clusterversion.Release050) {
+		data = w.statistics.clone().Wrap(data)
+	}
 	ref := manifest.HeatRef{ID: w.newID(), Sum: codec.Sum(data)}
 	if ref.Sum == m.Heat.Sum && layout.Heat(m.DB, m.Heat.ID) > expired {
 		return nil

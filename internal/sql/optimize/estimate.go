@@ -242,11 +242,13 @@ const (
 )
 
 // outdated returns the statement's Outdated. It is nil for a plan that had no alternative, as that of a point read has not.
-func (e *estimator) outdated() func(*expr.Env) bool {
-	if !e.contested || len(e.facts) == 0 {
+func (o *optimizer) outdated() func(*expr.Env) bool {
+	if o.contested && plan.Guessed(o.env) {
+		return func(*expr.Env) bool { return true }
+	} else if !o.contested || len(o.facts) == 0 {
 		return nil
 	}
-	facts := slices.Clone(e.facts[:min(len(e.facts), maxFactsWatched)])
+	facts := slices.Clone(o.facts[:min(len(o.facts), maxFactsWatched)])
 	return func(env *expr.Env) (outdated bool) {
 		env = scratch(env)
 		quietly(env, func() {

@@ -59,6 +59,7 @@ const maxVariants = 8
 type dependence struct {
 	database *storage.Database // nil if the plan uses none
 	schema   uint64
+	analyses uint64 // see storage.Database.Analyses
 	// named is the version of the catalog at which database was last found to have its name.
 	named atomic.Uint64
 }

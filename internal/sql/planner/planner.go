@@ -257,12 +257,12 @@ func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error)
 	return q, env, err
 }
 
-// schemaHolds reports whether the session's transaction sees the schema that a plan was bound to.
+// schemaHolds reports whether the session's transaction sees the schema that a plan was bound to, and no table has been analysed since.
 func (pl *Planner) schemaHolds(ctx *sql.Context, on *dependence) (bool, error) {
 	if on.database == nil {
 		return true, nil
 	}
-	if on.database.Err() != nil {
+	if on.database.Err() != nil || on.database.Analyses() != on.analyses {
 		return false, nil
 	}
 	// Replicas come and go with no change of the version.

@@ -114,7 +114,7 @@ func (c *resolver) dependOn(ctx *sql.Context, d *storage.Database) (err error) {
 	case q.database != nil || d.Elsewhere() != nil:
 		c.unshared = true
 	default:
-		q.database = d
+		q.database, q.analyses = d, d.Analyses()
 		q.schema, err = d.SchemaVersion(ctx)
 	}
 	return err

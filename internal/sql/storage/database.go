@@ -103,6 +103,7 @@ type Database struct {
 	stripper   stripper
 	receivers  sync.Map // by the catalog.ID of a table's primary index, the *receiver of an import into it
 	lastRowID  atomic.Uint64
+	analyses   atomic.Uint64
 
 	mu         sync.Mutex
 	ctx        context.Context // of background work; cancelled under mu

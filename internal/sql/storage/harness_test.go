@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/session"
@@ -65,6 +66,13 @@ func (f *fixture) databaseNamed(name string) *storage.Database {
 func (f *fixture) crash() {
 	f.db().Abort()
 	f.start()
+}
+
+// crashWithCache is crash, to a node whose cache has so many bytes.
+func (f *fixture) crashWithCache(bytes int64) {
+	f.db().Abort()
+	f.engine, _ = sqltest.NewEngineIn(f.t, dbtest.NewEnvWithCache(f.t, f.bucket, bytes))
+	f.client = f.connect()
 }
 
 func (f *fixture) checkpoint() {

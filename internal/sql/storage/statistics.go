@@ -1,9 +1,8 @@
 package storage
 
 import (
-	"bytes"
 	"context"
-	"math"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,13 +12,11 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/sortkey"
 )
 
 // Estimates are read from a snapshot of their own, so they are in no read set, and their
-// failures are no statement's. They come from the counts in the tree's interior pages, for
-// which planning may wait briefly, and from samples of leaves, for which it never does:
-// those that are not in memory are sampled in the background.
+// failures are no statement's. They come from the counts in the tree's interior pages, and from samples
+// of leaves (sample.go). Planning waits only briefly for either. Then it guesses, and says so: see plan.NoteGuess.
 
 const (
 	interiorWait   = time.Second
@@ -28,7 +25,6 @@ const (
 	guessedRows       = 1000
 	guessedRowsPerKey = 10
 	estimatedSpans    = 8  // of a longer list, this many stand for all
-	sampledKeys       = 16 // distinct values, from each end of an index
 	countedRows       = 64 // more than this are estimated
 	leafBytes         = 16 << 10
 )
@@ -49,7 +45,7 @@ type indexStatistics struct {
 
 type indexSize struct {
 	rows, bytes float64
-	at          time.Time
+	at          time.Time // zero if it is a guess
 }
 
 // fresh lets the size of a small index lapse sooner, because it can change by a large factor in a moment.
@@ -58,30 +54,29 @@ func (s *indexSize) fresh() bool {
 	return s != nil && time.Since(s.at) < time.Duration(min(s.rows, float64(longest/perRow)))*perRow
 }
 
-// keySample has the rows for each value of an index's first part, of its first two, and so on.
-type keySample struct {
-	rowsPerKey []float64
-	tableRows  float64 // when it was taken
-}
-
 // statistics implements plan.Statistics.
 type statistics struct{ table *Table }
 
 // Statistics implements plan.Table.
 func (t *Table) Statistics() plan.Statistics { return statistics{t} }
 
-// look runs read on the durable state, and reports whether it succeeded.
-func (s statistics) look(read func(*db.Snapshot) error) bool {
+var errNoSnapshots = errors.New("the database has no snapshots")
+
+// onSnapshot runs read on the durable state.
+func (s statistics) onSnapshot(read func(*db.Snapshot) error) error {
 	if s.table.db.m == nil {
-		return false
+		return errNoSnapshots
 	}
 	snap, err := s.table.db.m.Snapshot()
 	if err != nil {
-		return false
+		return err
 	}
 	defer snap.Close()
-	return read(snap) == nil
+	return read(snap)
 }
+
+// look is onSnapshot for a caller that can do without. It reports whether read succeeded.
+func (s statistics) look(read func(*db.Snapshot) error) bool { return s.onSnapshot(read) == nil }
 
 // inBackground runs at most one piece of work for an index at a time.
 func (s statistics) inBackground(ix *index, work func(context.Context)) {
@@ -98,8 +93,8 @@ func (s statistics) inBackground(ix *index, work func(context.Context)) {
 	}
 }
 
-func (s statistics) measure(ctx context.Context, ix *index) bool {
-	return s.look(func(snap *db.Snapshot) error {
+func (s statistics) measure(ctx context.Context, ix *index) error {
+	return s.onSnapshot(func(snap *db.Snapshot) error {
 		rows, bytes, err := snap.Estimate(ctx, ix.span())
 		if err == nil {
 			ix.statistics.size.Store(&indexSize{float64(rows), float64(bytes), time.Now()})
@@ -121,12 +116,17 @@ func (s statistics) size(env *expr.Env, ix *index) *indexSize {
 	case old == nil:
 		ctx, cancel := context.WithTimeout(env.Ctx, interiorWait)
 		defer cancel()
-		s.measure(ctx, ix)
-		cached.CompareAndSwap(nil, &indexSize{rows: guessedRows})
-	case !s.measure(memoryOnly, ix):
-		s.inBackground(ix, func(ctx context.Context) { s.measure(ctx, ix) })
+		if s.measure(ctx, ix) != nil {
+			cached.CompareAndSwap(nil, &indexSize{rows: guessedRows})
+		}
+	case s.measure(memoryOnly, ix) != nil:
+		s.inBackground(ix, func(ctx context.Context) { _ = s.measure(ctx, ix) }) // the next plan tries again
 	}
-	return cached.Load()
+	size := cached.Load()
+	if size.at.IsZero() {
+		plan.NoteGuess(env)
+	}
+	return size
 }
 
 // uncommitted counts the session's own writes in a span, if they are so many as to matter.
@@ -178,6 +178,7 @@ func (s statistics) rowsIn(ctx context.Context, env *expr.Env, planned *plan.Ind
 		})
 		if !ok && s.table.db.private == nil {
 			rows, known = s.Rows(env)/guessedRowsPerKey, false
+			plan.NoteGuess(env)
 		}
 		return rows + s.uncommitted(env, span)
 	}
@@ -219,86 +220,4 @@ func countKeys(ctx context.Context, snap *db.Snapshot, span kv.Span) (float64, e
 		counted = max(counted, estimated)
 	}
 	return float64(counted), nil
-}
-
-func (s statistics) RowsPerKey(env *expr.Env, planned *plan.Index, parts int) float64 {
-	ix, rows := s.table.layout.indexOf(planned), s.Rows(env)
-	switch {
-	case parts == 0:
-		return rows
-	case parts > len(ix.parts), parts == len(ix.parts) && planned.Unique:
-		return 1
-	}
-	const tolerated = 1.5 // change in the table's size
-	sample := ix.statistics.perKey.Load()
-	if sample == nil || rows > tolerated*sample.tableRows || sample.tableRows > tolerated*rows {
-		if !s.sample(memoryOnly, ix, rows) {
-			s.inBackground(ix, func(ctx context.Context) { s.sample(ctx, ix, rows) })
-		}
-		sample = ix.statistics.perKey.Load()
-	}
-	if sample == nil || sample.rowsPerKey[parts-1] == 0 {
-		return max(1, min(rows, math.Ceil(guessedRowsPerKey/float64(parts))))
-	}
-	return sample.rowsPerKey[parts-1]
-}
-
-func (s statistics) sample(ctx context.Context, ix *index, tableRows float64) bool {
-	return s.look(func(snap *db.Snapshot) (err error) {
-		sample := &keySample{make([]float64, len(ix.parts)), tableRows}
-		for i := range ix.parts {
-			sample.rowsPerKey[i], err = ix.sampleRowsPerKey(ctx, snap, i+1)
-			if err != nil {
-				return err
-			}
-		}
-		ix.statistics.perKey.Store(sample)
-		return nil
-	})
-}
-
-// sampleRowsPerKey is a loose index scan from each end. It passes over NULL, which no join looks up.
-func (ix *index) sampleRowsPerKey(ctx context.Context, snap *db.Snapshot, parts int) (float64, error) {
-	var rows, keys float64
-	rest := ix.span()
-	for hop := 0; hop < 2*sampledKeys; hop++ {
-		dir := kv.Ascending
-		if hop >= sampledKeys {
-			dir = kv.Descending
-		}
-		var group kv.Span
-		var hasNull bool
-		err := each(snap.Scan(ctx, rest, dir), func(key []byte, _ kv.Value) error {
-			group, hasNull = ix.groupOf(key, parts)
-			return errStop
-		})
-		if err != nil || group.Start == nil {
-			return rows / max(keys, 1), err
-		}
-		if dir == kv.Ascending {
-			rest.Start = group.End
-		} else {
-			rest.End = group.Start
-		}
-		if hasNull {
-			continue
-		}
-		n, err := countKeys(ctx, snap, group)
-		if err != nil {
-			return 0, err
-		}
-		rows, keys = rows+max(n, 1), keys+1
-	}
-	return rows / max(keys, 1), nil
-}
-
-// groupOf returns the keys that share a key's first parts, or those up to its first NULL.
-func (ix *index) groupOf(key []byte, parts int) (group kv.Span, hasNull bool) {
-	rest := key[len(ix.prefix):]
-	for ; parts > 0 && !hasNull; parts-- {
-		var encoded []byte
-		encoded, rest = sortkey.Cut(rest)
-		hasNull = bytes.Equal(encoded, belowNull)
-	}
-	return kv.Prefix(bytes.Clone(key[:len(key)-len(rest)])), hasNull
 }

@@ -35,7 +35,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
 		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VSYS": p.fallbackSlot, "VNUM": p.reservation, "VBAK": p.backupLink,
-		"VHOB": p.heatMap, "VBUN": p.bundle, "VDIG": p.digest, "VTAL": p.savedTail, "VADR": p.addresses, "VFRK": p.fork,
+		"VHOB": p.heatMap, "VHOS": p.heatMap, "VBUN": p.bundle, "VDIG": p.digest, "VTAL": p.savedTail, "VADR": p.addresses, "VFRK": p.fork,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
