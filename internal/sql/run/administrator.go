@@ -83,7 +83,7 @@ func (a *administrator) alterReadOnly(ctx *sql.Context, alter *parse.AlterReadOn
 	if err := a.access.AuthorizeDatabase(ctx, name, sql.PrivilegeType_Alter); err != nil {
 		return err
 	}
-	if a.tx.mode == txnmode.ReadLocks {
+	if a.tx.mode() == txnmode.ReadLocks {
 		return txn.ErrReadOnly
 	}
 	if err := a.retrier.commitImplicitly(ctx); err != nil {

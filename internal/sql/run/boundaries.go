@@ -30,28 +30,33 @@ type boundaries struct {
 // check asserts the invariant.
 func (b *boundaries) check() {
 	tx := b.tx
-	if tx.mode.Open() && !tx.mode.Explicit() && b.vars.Autocommit || !tx.mode.Open() && tx.main != nil || tx.pending != (txn.Pending{}) {
-		panic(fmt.Sprintf("session: a statement left work uncommitted: autocommit %t, mode %d, bound %t, %d commits pending",
-			b.vars.Autocommit, tx.mode, tx.main != nil, tx.pending.Commits()))
+	if tx.mode().Open() && !tx.mode().Explicit() && b.vars.Autocommit || !tx.mode().Open() && tx.main != nil || tx.pending != (txn.Pending{}) {
+		panic(fmt.Sprintf("run: a statement left work uncommitted: autocommit %t, mode %d, bound %t, %d commits pending",
+			b.vars.Autocommit, tx.mode(), tx.main != nil, tx.pending.Commits()))
 	}
 }
 
 // enlist puts a statement in the open transaction, or in a new one. If that is not
 // open, it is the statement's own. DDL and the like first commit the open one.
 func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
-	next, action := b.transition(st)
+	mode, event := b.eventOf(st)
+	_, action := mode.On(event)
 	if action != txnmode.RefuseWrite && st.Is(parse.StandsAlone) {
 		if err := b.finish(ctx, txnmode.ImplicitCommit); err != nil {
 			return err
 		}
-		next, action = b.transition(st)
+		mode, event = b.eventOf(st)
+		_, action = mode.On(event)
 	}
-	if action == txnmode.Upgrade && b.mayWriteNothingStored(st) { // it keeps its snapshot until Session.UseTable
+	if action == txnmode.Upgrade && b.mayWriteNothingStored(st) { // it keeps its snapshot until host.UseTable
 		return nil
 	} else if err := b.tx.admit(action); err != nil && (st.Kind == parse.Define || st.Is(parse.StandsAlone) || !b.tx.postponesRefusal(action)) {
 		return err
 	}
-	b.tx.mode = next
+	if !b.tx.mode().Open() {
+		b.tx.machine.Step(txnmode.Opens(mode))
+	}
+	b.tx.machine.Step(event)
 	return nil
 }
 
@@ -62,35 +67,35 @@ func (b *boundaries) mayWriteNothingStored(st *parse.Statement) bool {
 	return (st.Kind == parse.Define || b.vars.Temporary != nil) && !st.Is(parse.Locks)
 }
 
-// transition looks up what follows from a statement that is about to run in a transaction.
-func (b *boundaries) transition(st *parse.Statement) (txnmode.Mode, txnmode.Action) {
-	mode := b.tx.mode
+// eventOf returns the mode in which a statement is about to run, and what the statement is to that transaction.
+func (b *boundaries) eventOf(st *parse.Statement) (txnmode.Mode, txnmode.Event) {
+	mode := b.tx.mode()
 	if !mode.Open() {
 		mode = txnmode.Default(b.vars.Autocommit || st.Is(parse.StandsAlone), b.tx.defaultReadOnly())
 	}
 	switch {
 	case st.Is(parse.Writes):
-		return mode.On(txnmode.Write)
+		return mode, txnmode.Write
 	case st.Kind == parse.Read && !b.run.midStatement():
-		return mode.On(txnmode.Read)
+		return mode, txnmode.Read
 	case !mode.OnSnapshot() || st.Is(parse.Calls) || !st.Is(parse.Locks): // elsewhere locks make no difference, so the clauses are spared a walk
-		return mode.On(txnmode.Step)
+		return mode, txnmode.Step
 	}
 	if _, explains := st.AST.(*sqlparser.Explain); !explains && st.Is(parse.LocksForUpdate) && st.Is(parse.UsesRows) {
-		return mode.On(txnmode.Write)
+		return mode, txnmode.Write
 	}
-	return mode.On(txnmode.Share)
+	return mode, txnmode.Share
 }
 
 // finish ends the open transaction, if there is one and the event ends it.
 func (b *boundaries) finish(ctx context.Context, event txnmode.Event) error {
-	_, action := b.tx.mode.On(event)
+	_, action := b.tx.mode().On(event)
 	switch {
 	case action == txnmode.DropSavepoints: // its every reply has been confirmed
 		b.tx.savepoints = nil
 		return nil
 	case b.run.midStatement():
-		if b.tx.mode == txnmode.ReadLocks {
+		if b.tx.mode() == txnmode.ReadLocks {
 			b.run.addIrreversible()
 		}
 		return b.cross(ctx, action == txnmode.CommitOpen)
@@ -117,7 +122,7 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 	b.releaseTables()
 	b.tx.next.readCommitted = level
 	// An upgrade may need a replay, which a procedure's own transaction cannot have.
-	b.tx.mode = txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && readOnly, begin.Snapshot && !b.run.midStatement())
+	b.tx.machine.Step(txnmode.Opens(txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && readOnly, begin.Snapshot && !b.run.midStatement())))
 	if !begin.Snapshot {
 		return nil
 	} else if b.tx.asksReadCommitted() && !b.dumping() && b.FeedDatabase() == "" { // their snapshots go with a position
@@ -165,7 +170,7 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
 	readOnly, level := b.tx.inherited()
 	event := txnmode.Rollback
-	if end.Chain && b.tx.mode == txnmode.ReadLocks {
+	if end.Chain && b.tx.mode() == txnmode.ReadLocks {
 		event = txnmode.Begin
 	} else if end.Keep {
 		event = txnmode.Commit
@@ -175,7 +180,8 @@ func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
 	}
 	if end.Chain {
 		b.releaseTables()
-		b.tx.mode, b.tx.next.readCommitted = txnmode.Begun(readOnly, false), level
+		b.tx.machine.Step(txnmode.Opens(txnmode.Begun(readOnly, false)))
+		b.tx.next.readCommitted = level
 	} else {
 		b.tx.next = characteristics{} // even if the transaction that it was for has done nothing
 	}
@@ -223,16 +229,16 @@ func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, wo
 	b.run.step = st
 	if err := b.enlist(ctx, st); err != nil {
 		return err
-	} else if b.tx.mode.Open() {
+	} else if b.tx.mode().Open() {
 		b.tx.expectCurrent()
 		return b.tx.checkCurrent(work())
 	}
 	// This statement has its own transaction, so it can be run again whatever those before it have done.
 	defer b.run.leave(b.run.frame)
 	b.run.Effects = b.run.Effects&^(rerun.Irreversible|rerun.UsedLocks) | rerun.Crossed
-	from, rehearsed := b.retrier.mark(new(retryPoint), ofStep), rehearsal{closed: true}
-	defer b.retrier.unmark(from)
-	err := b.retrier.retry(ctx, from, nil, func() error { return b.attemptAlone(ctx, st, work, &rehearsed) })
+	from, rehearsed := b.retrier.pointAt(b.tx.undo.mark(new(undoPoint)), ofStep), rehearsal{closed: true}
+	defer b.tx.undo.unmark(from.undoPoint)
+	err := b.retrier.retry(ctx, &from, nil, func() error { return b.attemptAlone(ctx, st, work, &rehearsed) })
 	if sqlerr.EndsTransaction(err) {
 		return err
 	}

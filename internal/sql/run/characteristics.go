@@ -24,19 +24,19 @@ func (tx *txnManager) defaultReadOnly() bool {
 
 // inherited returns the characteristics of a transaction that begins now. As in MySQL, it has those of one that it ends, by BEGIN or AND CHAIN.
 func (tx *txnManager) inherited() (readOnly bool, readCommitted *bool) {
-	if !tx.begun() || tx.mode == txnmode.ReadLocks || tx.mode == txnmode.Past { // the client did not ask for these to be read-only
+	if !tx.begun() || tx.mode() == txnmode.ReadLocks || tx.mode() == txnmode.Past { // the client did not ask for these to be read-only
 		return tx.defaultReadOnly(), tx.next.readCommitted
-	} else if !tx.mode.Explicit() && tx.main == nil { // a savepoint alone begins nothing in MySQL
+	} else if !tx.mode().Explicit() && tx.main == nil { // a savepoint alone begins nothing in MySQL
 		return tx.vars.ReadOnly, nil
 	}
-	return tx.mode.ReadOnly(), tx.next.readCommitted
+	return tx.mode().ReadOnly(), tx.next.readCommitted
 }
 
 var errInTransaction = sqlerr.InTransaction.New("Transaction characteristics can't be changed while a transaction is in progress")
 
 // setNext runs SET TRANSACTION.
 func (tx *txnManager) setNext(set *sqlparser.Set) error {
-	if tx.mode.Open() {
+	if tx.mode().Open() {
 		return errInTransaction
 	}
 	for _, characteristic := range set.Exprs {

@@ -11,10 +11,12 @@ import (
 	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
-// Nothing that depends on data reaches the client until it has been confirmed: the lease holds, and what it shows is durable.
+// confirmer makes a transaction's replies wait. Nothing that depends on data reaches the client
+// until it has been confirmed: the lease holds, and what it shows is durable.
+type confirmer struct{ *txnManager }
 
 // provisional returns the reads whose replies the settings let show commits that are not durable.
-func (tx *txnManager) provisional() hotrows.Reads {
+func (tx confirmer) provisional() hotrows.Reads {
 	switch main := tx.main; {
 	case tx.onlyReads():
 		return hotrows.NoReads
@@ -33,7 +35,7 @@ func (tx *txnManager) provisional() hotrows.Reads {
 // validateError returns a statement's error once it is known not to rest on a leader's write that will
 // never commit, and otherwise a conflict. A client retries after a conflict, but takes a duplicate
 // key or a failed CHECK for a fact.
-func (tx *txnManager) validateError(ctx context.Context, err error) error {
+func (tx confirmer) validateError(ctx context.Context, err error) error {
 	if tx.main == nil || !tx.main.Follows() || tx.saysNothing(err) {
 		return err
 	}
@@ -44,7 +46,7 @@ func (tx *txnManager) validateError(ctx context.Context, err error) error {
 }
 
 // disclose comes before a statement that writes gives its client a value, or leaves one in the session: see txn.Txn.Disclose.
-func (tx *txnManager) disclose(ctx context.Context) error {
+func (tx confirmer) disclose(ctx context.Context) error {
 	if tx.main == nil {
 		return nil
 	}
@@ -58,7 +60,7 @@ func (tx *txnManager) disclose(ctx context.Context) error {
 // unanswerable returns the error for a statement that has run but cannot be answered.
 // Its effects are in the transaction, so that must end.
 func (tx *txnManager) unanswerable(err error) error {
-	if tx.mode.Open() && !sqlerr.EndsTransaction(err) {
+	if tx.mode().Open() && !sqlerr.EndsTransaction(err) {
 		return sqlerr.NotCommitted.New("Not committed; safe to retry (%v)", err)
 	}
 	return err
@@ -67,7 +69,7 @@ func (tx *txnManager) unanswerable(err error) error {
 // confirm returns nil if what the running statement has read may be told to the
 // client, with the statement's error if it has failed. Only a provisional read
 // may show a commit that is not durable, and an error never does.
-func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
+func (tx confirmer) confirm(ctx context.Context, failed bool) error {
 	if err := tx.confirmAuxiliary(ctx); err != nil {
 		return err
 	}
@@ -87,15 +89,15 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 	return tx.confirmMain(ctx, provisional, failed, wholeValues)
 }
 
-func (tx *txnManager) mayWithhold() bool {
-	return tx.main != nil && tx.mode.Open() && !tx.mode.OnSnapshot() && !tx.run.Has(rerun.Irreversible|rerun.UsedLocks) && !tx.main.Pipelined()
+func (tx confirmer) mayWithhold() bool {
+	return tx.main != nil && tx.mode().Open() && !tx.mode().OnSnapshot() && !tx.run.Has(rerun.Irreversible|rerun.UsedLocks) && !tx.main.Pipelined()
 }
 
-func (tx *txnManager) confirmMain(ctx context.Context, provisional hotrows.Reads, failed, wholeValues bool) error {
+func (tx confirmer) confirmMain(ctx context.Context, provisional hotrows.Reads, failed, wholeValues bool) error {
 	switch main := tx.main; {
-	case main == nil || !tx.run.Has(rerun.Touched):
+	case main == nil || tx.run.usedNoData():
 		return nil
-	case !tx.mode.Open():
+	case !tx.mode().Open():
 		return main.Confirm(ctx)
 	case failed:
 		return main.ConfirmReads(ctx)
@@ -115,7 +117,7 @@ func (tx *txnManager) confirmMain(ctx context.Context, provisional hotrows.Reads
 
 // confirmAuxiliary confirms the other databases that the statement has looked at, since nothing later will. An
 // idle database renews its lease with a trip to the store, and information_schema may have read hundreds.
-func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
+func (tx confirmer) confirmAuxiliary(ctx context.Context) error {
 	if len(tx.auxiliary) == 0 {
 		return nil
 	}
@@ -137,15 +139,15 @@ func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
 
 // MaySend implements output.Sender. It is false for an autocommit statement that has written, whose rows are not true until it commits.
 // A listing keeps its rows while memory is ample, so that it can still start over if a database is dropped, renamed or moved.
-func (tx *txnManager) MaySend() bool {
+func (tx confirmer) MaySend() bool {
 	if tx.run.Has(rerun.ReadCatalog) && !tx.run.Has(rerun.Streamed) && tx.memory.Charged() < tx.memory.SpareBytes() {
 		return false
 	}
-	return tx.mode.Open() || !tx.wrote()
+	return tx.mode().Open() || !tx.wrote()
 }
 
 // Send sends a batch of rows ahead of a reply, once they are as safe to tell as the reply would be.
-func (tx *txnManager) Send(ctx context.Context, batch *Result, stream Stream) error {
+func (tx confirmer) Send(ctx context.Context, batch *Result, stream Stream) error {
 	if err := tx.catchUp(tx.process.Context()); err != nil {
 		return err
 	}
@@ -171,7 +173,7 @@ func (tx *txnManager) Send(ctx context.Context, batch *Result, stream Stream) er
 }
 
 // confirmBeforeEffect is confirmWithheld in the middle of a statement.
-func (tx *txnManager) confirmBeforeEffect() error {
+func (tx confirmer) confirmBeforeEffect() error {
 	if !tx.withheld {
 		return nil
 	}
@@ -194,7 +196,7 @@ func (tx *txnManager) commitWithheld() error {
 }
 
 // confirmWithheld confirms what the held replies show. Its error ends the transaction.
-func (tx *txnManager) confirmWithheld() error {
+func (tx confirmer) confirmWithheld() error {
 	if !tx.withheld {
 		return nil
 	}

@@ -39,7 +39,7 @@ func (tx *transaction) all(yield func(*dbTxn) bool) {
 
 // expectCurrent comes before each statement, and each of a procedure's. checkCurrent follows it.
 func (tx *txnManager) expectCurrent() {
-	current := tx.asksReadCommitted() && !tx.run.replaying && tx.mode != txnmode.ReadLocks
+	current := tx.asksReadCommitted() && !tx.run.replaying && tx.mode() != txnmode.ReadLocks
 	for t := range tx.all {
 		t.ForgetOwnReads()
 		if current && !t.keepsSnapshot {
@@ -51,7 +51,7 @@ func (tx *txnManager) expectCurrent() {
 // mayAwaitNamedLock reports whether a query's reads are worth recording for readTooEarly. A wrong no can only cost a conflict.
 func (tx *txnManager) mayAwaitNamedLock(q *planner.Query) bool {
 	inProcedure := tx.run.depth > 0 && !tx.run.enclosed
-	return q.CallsFunctions() || inProcedure && tx.mode != txnmode.Idle || tx.run.request.Statement.Is(parse.UsesNamedLocks)
+	return q.CallsFunctions() || inProcedure && tx.mode() != txnmode.Idle || tx.run.request.Statement.Is(parse.UsesNamedLocks)
 }
 
 // seeLastHolder follows the grant of a named lock, and a wait for LOCK TABLES. Package txn does the same for a row's lock.

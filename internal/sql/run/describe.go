@@ -166,7 +166,7 @@ func (h *descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Da
 	if err == nil && d.OnReplica() { // which lacks the counters
 		return h.databases.look(ctx, name)
 	}
-	if err == nil && h.tx.mode.Open() && h.tx.mode.OnSnapshot() && h.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, h.state.GetCurrentDatabase()) {
+	if err == nil && h.tx.mode().Open() && h.tx.mode().OnSnapshot() && h.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, h.state.GetCurrentDatabase()) {
 		_, err = h.tx.on(d, true)
 	}
 	return d, err
@@ -229,7 +229,7 @@ func (h *descriptionHost) lookOnce(ctx *sql.Context, names []string) ([]*storage
 func (h *descriptionHost) detach(ctx *sql.Context, d *storage.Database) (*storage.Database, error) {
 	isOf := func(t *dbTxn) bool { return t.database.ID() == idOf(d) }
 	isInUse := h.tx.main == nil || isOf(h.tx.main) || slices.ContainsFunc(h.tx.auxiliary, isOf) || system.SameName(d.Name(), h.state.GetCurrentDatabase())
-	if isInUse || !h.tx.mode.Open() || d.Elsewhere() != nil || h.memory.Charged() > h.memory.SpareBytes() {
+	if isInUse || !h.tx.mode().Open() || d.Elsewhere() != nil || h.memory.Charged() > h.memory.SpareBytes() {
 		return d, nil
 	}
 	outline, err := d.Outline(ctx, nil)

@@ -70,7 +70,7 @@ func (tx *transaction) snapshotMoment() base.Timestamp {
 }
 
 // InPast implements planner.Databases.
-func (l *locator) InPast() bool { return l.tx.mode == txnmode.Past }
+func (l *locator) InPast() bool { return l.tx.mode() == txnmode.Past }
 
 // atMoment returns a database as the transaction is to see it.
 func (l *locator) atMoment(ctx *sql.Context, d *storage.Database) (*storage.Database, error) {

@@ -106,7 +106,7 @@ func (s *Local) settle(ctx context.Context, start statementStart, err error) err
 	} else {
 		s.tx.undoStatement(start)
 	}
-	return s.tx.validateError(ctx, err)
+	return s.tx.replies.validateError(ctx, err)
 }
 
 // runStatement plans a statement, a client's or a routine's, and runs it to its end.

@@ -36,6 +36,7 @@ type execution struct {
 	retries   []*procedureRetry // those that can still be returned to, the oldest first; at most one for each running body
 
 	tookSnapshot bool // and its transaction has done nothing else
+	dataless     bool // its own plan says that it uses no data
 	plainOK      bool // it is a plain write that has changed something: see witness.go
 	opening      opening
 	inherited    *characteristics // by a BEGIN from the transaction that it has ended, in case it must start over
@@ -97,6 +98,12 @@ func (f *frame) writes() bool { return f.forWrite || f.statement.Is(parse.Writes
 
 // usesRows reports whether a read of a database is one of its rows, and not only of its schema.
 func (f *frame) usesRows() bool { return f.phase == executing && !f.Has(rerun.ReadCatalog) }
+
+// usedNoData reports whether a reply need not be confirmed. That takes the word of the statement's
+// plan or, for a kind of statement that has none, of its syntax. And no database may have been touched all the same.
+func (e *execution) usedNoData() bool {
+	return !e.Has(rerun.Touched) && (e.dataless || !e.request.Statement.Is(parse.Selects|parse.Shows|parse.UsesRows))
+}
 
 // noteListed comes before the execution reads a database that is not its transaction's main one.
 func (e *execution) noteListed(d *storage.Database) {

@@ -34,7 +34,7 @@ var ErrMustWrite = sqlerr.Unsupported.New("This statement calls a function that 
 func (tx *txnManager) admitWriter() error {
 	switch run := tx.run; {
 	case run.request.Statement.Is(parse.Writes | parse.Calls):
-		_, action := tx.mode.On(txnmode.Write)
+		_, action := tx.mode().On(txnmode.Write)
 		if tx.postponesRefusal(action) {
 			return nil
 		}

@@ -67,10 +67,12 @@ type entry struct {
 // is attempted again, in a transaction that has been replayed. If its database has closed, it is first admitted again.
 func (s *Local) Run(ctx context.Context, req *Request, stream Stream) (result *Result, err error) {
 	s.meter.begin(req, s.tx.main)
-	from, e := s.retrier.mark(&s.retrier.atRequest, ofRequest), entry{sent: req.Statement}
+	undo, from, e := &s.tx.undo, &s.retrier.atRequest, entry{sent: req.Statement}
+	*from = s.retrier.pointAt(undo.mark(&undo.ofRequest), ofRequest)
 	defer func() {
 		s.leave(&e) // in case of a panic
-		s.retrier.unmark(from)
+		undo.unmark(from.undoPoint)
+		*from = retryPoint{}
 		s.locks.EndRequest()
 		s.meter.end(req, result, err)
 	}()
@@ -87,7 +89,7 @@ func (s *Local) Run(ctx context.Context, req *Request, stream Stream) (result *R
 		s.retrier.rewind(from)
 	}
 	s.boundaries.check()
-	if req.BoundElsewhere && !sqlerr.EndsTransaction(err) && !s.tx.mode.Open() { // with autocommit off, it seemed from here not to have begun
+	if req.BoundElsewhere && !sqlerr.EndsTransaction(err) && !s.tx.mode().Open() { // with autocommit off, it seemed from here not to have begun
 		s.tx.resume(from.tx)
 	}
 	if err != nil {
@@ -145,7 +147,7 @@ func (s *Local) admit(ctx context.Context, req *Request, e *entry) (_ *Result, e
 		return nil, err
 	}
 	req.capture(s.state)
-	s.retrier.mark(&s.retrier.atStatement, ofStatement)
+	s.retrier.atStatement = s.retrier.pointAt(s.tx.undo.innermost, ofStatement)
 	e.enlisted, e.ctx = true, ctx
 	return nil, nil
 }
@@ -172,7 +174,7 @@ func (s *Local) check(ctx context.Context, req *Request) error {
 func (s *Local) attempt(ctx context.Context, req *Request, stream Stream) (*Result, error) {
 	s.beginExecution(req, planning, s.run.Effects&rerun.CommittedFirst)
 	out := &s.out
-	*out = output.NewBuffer(s.memory.Account, output.Options{Stream: stream, Sender: s.tx, WireOnly: stream != nil, Hashed: (s.tx.mode.Open() || req.Statement.Is(parse.Calls)) && !s.tx.log.lost})
+	*out = output.NewBuffer(s.memory.Account, output.Options{Stream: stream, Sender: s.tx.replies, WireOnly: stream != nil, Hashed: (s.tx.mode().Open() || req.Statement.Is(parse.Calls)) && !s.tx.log.lost})
 	if err := s.awaitTurn(ctx, req); err != nil {
 		return nil, err
 	}
@@ -212,13 +214,13 @@ func (s *Local) prepareReply(req *Request, out *output.Buffer, outcome error) er
 			return err
 		}
 	}
-	if tx.mode.Open() {
+	if tx.mode().Open() {
 		s.retrier.record(req, out, outcome)
 		if tx.main != nil {
 			tx.main.Idle()
 		}
 	} else if outcome == nil {
-		if unconfirmed := tx.confirmAuxiliary(ctx); unconfirmed != nil {
+		if unconfirmed := tx.replies.confirmAuxiliary(ctx); unconfirmed != nil {
 			return unconfirmed
 		}
 		return tx.tryCommit() // which confirms the main database
@@ -229,7 +231,7 @@ func (s *Local) prepareReply(req *Request, out *output.Buffer, outcome error) er
 	if outcome != nil && tx.showedProvisional && !s.saysNothing(outcome) {
 		s.run.Add(rerun.Touched) // it may rest on a variable that holds a provisional read
 	}
-	if unconfirmed := tx.confirm(ctx, outcome != nil); unconfirmed != nil {
+	if unconfirmed := tx.replies.confirm(ctx, outcome != nil); unconfirmed != nil {
 		return tx.unanswerable(unconfirmed)
 	}
 	return outcome
@@ -271,7 +273,7 @@ func (s *Local) leave(e *entry) {
 		if !s.tx.begun() {
 			s.tx.abortUnbegun()
 		}
-		s.retrier.unmark(&s.retrier.atStatement)
+		s.retrier.atStatement = retryPoint{}
 	}
 	if e.endOffer != nil {
 		e.endOffer()
@@ -293,7 +295,7 @@ func (s *Local) Confirm() error {
 	if !s.tx.withheld {
 		return errors.New("the transaction has ended")
 	}
-	return s.tx.confirmWithheld()
+	return s.tx.replies.confirmWithheld()
 }
 
 // AwaitMemory implements Runner.

@@ -59,7 +59,7 @@ func (l *lockHost) SeeLastHolder(granted txn.Guards) error {
 
 func (l *lockHost) Releasing(granted lockset.Mark) (undoable bool) {
 	l.run.retries = slices.DeleteFunc(l.run.retries, func(r *procedureRetry) bool { return r.grants > granted })
-	p := l.retrier.innermost
+	p := l.tx.undo.innermost
 	return p == nil || p.grants <= granted
 }
 

@@ -1,8 +1,6 @@
 package run
 
 import (
-	"maps"
-
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 )
@@ -36,13 +34,13 @@ func (tx *txnManager) mayBeLogged() bool {
 	if tx.run.Has(rerun.Crossed) {
 		return tx.run.opening != cannotOpen
 	}
-	return tx.mode.Open() && !tx.log.lost
+	return tx.mode().Open() && !tx.log.lost
 }
 
 // startFrom has a replay begin with the variables as they were before the CALL, and not only before its BEGIN.
 func (log *replayLog) startFrom(first firstValues) {
-	log.variables, log.variableBytes = maps.Clone(first), 0
-	for _, value := range first {
-		log.variableBytes += value.Bytes()
+	log.variables, log.variableBytes = nil, 0
+	for x, value := range first {
+		log.keep(x, value)
 	}
 }

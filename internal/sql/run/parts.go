@@ -105,7 +105,7 @@ func (s *Local) addParts(busy *busyParts) {
 	s.meter = place(&busy.meter, statementMeter{core: c})
 	s.hotRows = place(&busy.hotRows, hotRowPolicy{core: c})
 	s.tx = place(&busy.tx, txnManager{core: c, meter: s.meter, hotRows: s.hotRows})
-	s.tx.onGrowth = s.tx.afford
+	s.tx.replies, s.tx.onGrowth = confirmer{s.tx}, s.tx.afford
 	s.tx.assign = s.assign
 	s.retrier = place(&busy.retrier, retrier{core: c, meter: s.meter, tx: s.tx, locks: &busy.lockSet, runAgain: s.runAgain})
 	s.parser = place(&busy.parser, planner.Parser{Cache: s.engine.plans, Process: s.process, Vars: s.vars, Memory: s.memory.Account})
@@ -114,7 +114,7 @@ func (s *Local) addParts(busy *busyParts) {
 	s.locks.Set = place(&busy.lockSet, *s.engine.locks.NewSet(lockset.Config{
 		Host: s.locks, Process: s.process, Vars: s.vars, Memory: s.memory.Account, Origin: s.origin, StoreWaits: s.waits, LockWaits: &s.waits.idleWaits,
 	}))
-	s.tx.guards, s.tx.holdsLocks = s.locks.Guards, s.holdsLocks
+	s.tx.undo.tx, s.tx.guards, s.tx.grants, s.tx.holdsLocks = s.tx, s.locks.Guards, s.locks.Grants, s.holdsLocks
 	if s.engine.clustered() {
 		s.tx.permit = s.pinLocks
 	}

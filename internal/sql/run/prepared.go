@@ -37,7 +37,7 @@ type preparedStatements struct {
 
 func (p *preparedStatements) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {
 	name := strings.ToLower(prepare.Name)
-	p.vars.SetPrepared(name, nil)
+	p.name(name, nil)
 	if p.vars.PreparedCount() >= MaxPrepared {
 		return sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", MaxPrepared)
 	}
@@ -68,8 +68,15 @@ func (p *preparedStatements) prepare(ctx *sql.Context, prepare *sqlparser.Prepar
 	if err := sessionOf(ctx).checkNames(ctx, st); err != nil {
 		return err
 	}
-	p.vars.SetPrepared(name, st)
+	p.name(name, st)
 	return nil
+}
+
+// name gives a statement a name, or with nil frees the name, in a way that a retry can undo.
+func (p *preparedStatements) name(name string, st *parse.Statement) {
+	x := variable.Prepared(name)
+	p.tx.undo.note(x, p.vars.Get(x))
+	p.vars.SetPrepared(name, st)
 }
 
 // checkNames describes the statement of a PREPARE, which so fails where the binary protocol's would.
@@ -82,6 +89,7 @@ func (s *Local) checkNames(ctx *sql.Context, st *parse.Statement) error {
 	req := &Request{Input: planner.Input{Statement: st, Describe: true}, record: record{time: outer.time}, rehearsed: outer.rehearsed}
 	if s.run.depth == 0 {
 		defer func() { outer.rehearsed = req.rehearsed }()
+		defer s.tx.undo.unmark(s.tx.undo.mark(new(undoPoint))) // the old statement stays discarded
 		var e entry
 		defer s.leave(&e)
 		_, err := s.admit(ctx, req, &e)
@@ -124,7 +132,7 @@ func (p *preparedStatements) textOf(ctx *sql.Context, prepare *sqlparser.Prepare
 // transaction set the variable, a replay could leave it with another value.
 func (p *preparedStatements) readUnreplayed(name string) any {
 	x := variable.User(name)
-	if _, set := p.tx.log.variables[x]; set && p.tx.mode.Open() {
+	if _, set := p.tx.log.variables[x]; set && p.tx.mode().Open() {
 		p.tx.log.forget(p.engine.replayBudget)
 	}
 	return p.vars.Get(x).Raw()
@@ -135,7 +143,7 @@ func (p *preparedStatements) deallocate(ast *sqlparser.Deallocate) error {
 	if p.vars.Prepared(name) == nil {
 		return sql.ErrUnknownPreparedStatement.New(ast.Name)
 	}
-	p.vars.SetPrepared(name, nil)
+	p.name(name, nil)
 	return nil
 }
 

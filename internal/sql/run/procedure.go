@@ -274,9 +274,9 @@ func (h *routineHost) nestedUntimed(ctx *sql.Context, step func(*sql.Context) er
 		return sqlerr.TooDeep.New("Procedures call each other more than %d deep", maxProcedureDepth)
 	}
 	defer h.tx.endPastReads(len(h.tx.pastReads)) // a routine may walk through any number of moments
-	provisional := h.tx.provisional()
+	provisional := h.tx.replies.provisional()
 	err := step(ctx)
-	now := h.tx.provisional()
+	now := h.tx.replies.provisional()
 	h.run.AddIf(now < provisional || h.tx.main != nil && now == hotrows.NoReads, rerun.AskedDurable)
 	h.noteOutcome(err)
 	return err
@@ -464,7 +464,6 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *Request, out *output
 
 // allowDynamicSQL comes before a procedure's PREPARE, EXECUTE or DEALLOCATE.
 func (h *routineHost) allowDynamicSQL(st *parse.Statement) error {
-	h.boundaries.retrier.atRequest.keepPrepared(h.vars) // their text may come to quote a commit that is then lost
 	switch _, executes := st.AST.(*sqlparser.Execute); {
 	case h.run.enclosed: // whoever set the trigger off would go on to execute, unconfined, whatever it had prepared
 		return ddl.ErrEnclosedDynamicSQL
@@ -472,10 +471,6 @@ func (h *routineHost) allowDynamicSQL(st *parse.Statement) error {
 		// No log has the client's PREPAREs, so a replay could find another statement under the name.
 		h.run.Add(rerun.Unrepeatable)
 	case len(h.run.retries) > 0: // the CALL is past replaying already
-		h.boundaries.retrier.atStatement.keepPrepared(h.vars)
-		for _, retry := range h.run.retries {
-			retry.keepPrepared(h.vars)
-		}
 	default:
 		return h.tx.forbidReplay()
 	}

@@ -2,14 +2,12 @@ package run
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
-	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // procedureRetry is a point at which a procedure's transaction had done nothing yet, in a CALL that can no longer start over. It implements
@@ -31,7 +29,7 @@ func (h *routineHost) NewTransaction(ctx *sql.Context) procedure.Transaction {
 	run.tookSnapshot = false // what follows may rely on the snapshot's time
 	if used || !run.Has(rerun.Crossed) || run.enclosed || !run.Has(rerun.Irreversible|rerun.UsedLocks) {
 		return nil
-	} else if n := len(run.retries); n > 0 && (run.retries[n-1].ended == tx.ended || !tx.mode.Open() && h.vars.Autocommit) {
+	} else if n := len(run.retries); n > 0 && (run.retries[n-1].ended == tx.ended || !tx.mode().Open() && h.vars.Autocommit) {
 		return nil
 	}
 	// A restart forgets all that the transaction has read, so the retry must read all of it again.
@@ -39,7 +37,7 @@ func (h *routineHost) NewTransaction(ctx *sql.Context) procedure.Transaction {
 		return nil
 	}
 	retry := &procedureRetry{
-		retryPoint: retryPoint{savedState: tx.save(), scope: ofProcedure, grants: h.boundaries.locks.Grants(), ended: tx.ended}, retrier: h.boundaries.retrier, ctx: ctx,
+		retryPoint: h.boundaries.retrier.pointAt(new(tx.undo.save()), ofProcedure), retrier: h.boundaries.retrier, ctx: ctx,
 		signalled: run.signalled, restoreRoutine: h.vars.MarkRoutine(),
 	}
 	run.retries = append(run.retries, retry)
@@ -48,14 +46,7 @@ func (h *routineHost) NewTransaction(ctx *sql.Context) procedure.Transaction {
 
 // cures reports whether Retry will follow a failure. A statement that is its own transaction has had its tries.
 func (r *procedureRetry) cures(failure error) bool {
-	return slices.Contains(r.retrier.run.retries, r) && r.retrier.tx.mode.Open() && r.retrier.cures(&r.retryPoint, failure)
-}
-
-// keepPrepared comes before PREPARE or DEALLOCATE.
-func (s *savedState) keepPrepared(vars *variable.Set) {
-	if s.prepared == nil {
-		s.prepared = maps.Collect(vars.AllPrepared())
-	}
+	return slices.Contains(r.retrier.run.retries, r) && r.retrier.tx.mode().Open() && r.retrier.cures(&r.retryPoint, failure)
 }
 
 // Retry implements procedure.Transaction.

@@ -128,11 +128,11 @@ func (r *retrier) parsingRules() uint64 {
 
 // replay runs the logged statements in a transaction that has done nothing yet.
 func (r *retrier) replay(ctx context.Context) error {
-	seen := r.tx.save()
-	defer r.restore(&seen)
-	defer func(running execution, point *retryPoint) { *r.run, r.innermost = running, point }(*r.run, r.innermost)
+	undo := &r.tx.undo
+	defer undo.restore(new(undo.save()))
+	defer func(running execution, point *undoPoint) { *r.run, undo.innermost = running, point }(*r.run, undo.innermost)
 
-	r.innermost, r.tx.savepoints = nil, nil
+	undo.innermost, r.tx.savepoints = nil, nil
 	log := &r.tx.log
 	seenVariables := r.vars.Swap(log.variables)
 	for _, req := range log.requests {

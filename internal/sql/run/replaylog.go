@@ -85,7 +85,7 @@ func (s *host) Draw(counter uint64, next func() (uint64, error)) (uint64, error)
 	}
 	value, err := next()
 	s.run.Add(rerun.Drew)
-	if err == nil && !s.run.replaying && s.tx.mode.Open() {
+	if err == nil && !s.run.replaying && s.tx.mode().Open() {
 		req.draws = append(req.draws, draw{counter, value})
 	}
 	return value, err

@@ -14,7 +14,7 @@ import (
 
 // NeedsOneSnapshot reports whether the transaction of the next query will neither write, nor ask about later commits.
 func (s *Local) NeedsOneSnapshot() bool {
-	tx, mode := s.tx, s.tx.mode
+	tx, mode := s.tx, s.tx.mode()
 	if !mode.Open() {
 		mode = txnmode.Default(tx.vars.Autocommit, tx.defaultReadOnly())
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -31,12 +30,11 @@ const (
 )
 
 type retryPoint struct {
-	savedState
-	scope  scope
-	outer  *retryPoint
-	tries  int // that have failed
-	grants lockset.Mark
-	ended  int // identifies the transaction of an ofProcedure: see txnManager.ended
+	*undoPoint // which a request shares with its statement
+	tx         bareTransaction
+	scope      scope
+	tries      int // that have failed
+	ended      int // identifies the transaction of an ofProcedure: see txnManager.ended
 
 	// These are for ofRequest.
 	bound      bool // the transaction had used a database
@@ -47,7 +45,6 @@ type retryPoint struct {
 // retrier runs work again, without the client knowing, wherever that is safe.
 type retrier struct {
 	*core
-	innermost              *retryPoint
 	atRequest, atStatement retryPoint // here, so that a statement allocates neither
 
 	meter    *statementMeter
@@ -56,29 +53,13 @@ type retrier struct {
 	runAgain func(context.Context, *Request, *output.Buffer) error
 }
 
-// mark makes p the session as it is now. It must be followed by unmark.
-func (r *retrier) mark(p *retryPoint, of scope) *retryPoint {
-	*p = retryPoint{savedState: r.tx.save(), scope: of, outer: r.innermost, grants: r.locks.Grants(), bound: r.tx.main != nil, lastCommit: r.tx.lastCommit}
-	r.innermost = p
-	return p
+// pointAt returns a point at which the session is as p has it, and the transaction as it is now.
+func (r *retrier) pointAt(p *undoPoint, of scope) retryPoint {
+	return retryPoint{undoPoint: p, tx: r.tx.bare(), scope: of, ended: r.tx.ended, bound: r.tx.main != nil, lastCommit: r.tx.lastCommit}
 }
 
-func (r *retrier) unmark(p *retryPoint) { r.innermost, *p = p.outer, retryPoint{} }
-
-// keepFirstValue follows each change of a variable, in case the statement or the transaction is run again.
-func (r *retrier) keepFirstValue(x variable.Name, old variable.Value) {
-	for p := r.innermost; p != nil; p = p.outer {
-		p.variables.keep(x, old)
-	}
-	for _, retry := range r.run.retries {
-		retry.variables.keep(x, old)
-	}
-	if r.tx.log.variables.keep(x, old) {
-		r.tx.log.variableBytes += old.Bytes()
-	}
-}
-
-// retry runs work until it succeeds, or fails in a way that from cannot cure. If err is not nil, it stands for a first run.
+// retry is for work inside a request that can run again by itself: a commit, or a procedure's statement.
+// It runs work until it succeeds, or fails in a way that from cannot cure. If err is not nil, it stands for a first run.
 func (r *retrier) retry(ctx context.Context, from *retryPoint, err error, work func() error) error {
 	if err == nil {
 		err = work()
@@ -156,7 +137,10 @@ func (r *retrier) mustTell(from *retryPoint, conflict error) bool {
 
 // rewind undoes what the last run did to the session, outside its transaction.
 func (r *retrier) rewind(to *retryPoint) {
-	r.restore(&to.savedState)
+	r.tx.undo.restore(to.undoPoint)
+	if to == &r.atStatement { // which may have been prepared in another database
+		makeCurrent(r.state, r.run.request.database)
+	}
 	r.run.fatal = nil
 	if req := r.run.request; to.scope <= ofStatement {
 		req.draws, req.times, req.positions, req.skipped = nil, nil, nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
@@ -257,7 +241,18 @@ func (r *retrier) commit(ctx context.Context) error {
 	if r.tx.wrote() {
 		rehearsed = r.tx.rehearse(&rehearsal{closed: true}, nil)
 	}
-	return r.retry(ctx, &retryPoint{savedState: r.tx.save(), scope: ofStatement}, rehearsed, r.tx.tryCommit)
+	return r.retryEnd(ctx, rehearsed, r.tx.tryCommit)
+}
+
+// retryEnd is retry for a commit or a rollback. One that fails has not changed the session, so that is saved only then.
+func (r *retrier) retryEnd(ctx context.Context, err error, end func() error) error {
+	if err == nil {
+		err = end()
+	}
+	if !sqlerr.EndsTransaction(err) {
+		return err
+	}
+	return r.retry(ctx, new(r.pointAt(new(r.tx.undo.save()), ofStatement)), err, end)
 }
 
 // commitImplicitly is commit for a statement other than COMMIT.
@@ -274,7 +269,7 @@ func (r *retrier) rollback(ctx context.Context) error {
 	if r.tx.main == nil {
 		return nil
 	}
-	err := r.retry(ctx, &retryPoint{savedState: r.tx.save(), scope: ofStatement}, nil, func() error { return r.tx.main.Rollback(r.process.Context()) })
+	err := r.retryEnd(ctx, nil, func() error { return r.tx.main.Rollback(r.process.Context()) })
 	if err != nil {
 		return err
 	}

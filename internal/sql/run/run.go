@@ -9,7 +9,9 @@
 //	execute.go     one run of a statement, and what is undone if it fails
 //	boundaries.go  how transactions begin and end
 //	confirm.go     what a reply waits for
-//	retry.go       where work runs again from, and replay.go, how a transaction does
+//	retry.go       where work runs again from
+//	undo.go        how the session is put back for that
+//	replay.go      how a transaction runs again
 //
 // Invariants:
 //   - A transaction uses the rows of one database, its main one. So does a statement, wherever the databases are.

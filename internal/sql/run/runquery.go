@@ -39,7 +39,10 @@ func (r *queryRunner) planFor(ctx *sql.Context, req *Request) (*planner.Query, *
 		selectLimit = -1
 	}
 	q, env, err := r.planner.Plan(ctx, &req.Input, req.Statement.AST, selectLimit)
-	if err == nil && q.Positions != 0 && r.tx.mode.Open() {
+	if err == nil && req == r.run.request {
+		r.run.dataless = len(q.RowSources) == 0 && !q.CallsFunctions()
+	}
+	if err == nil && q.Positions != 0 && r.tx.mode().Open() {
 		err = r.run.keepPositions(req.Statement.AST, q.Positions)
 	}
 	return q, env, err
@@ -81,7 +84,7 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *Request, out *output.Buffe
 		return out.AddResults(env, q.Results)
 	})
 	if err == nil && selects == nil && r.leavesValues(ast, env) {
-		err = r.tx.disclose(ctx)
+		err = r.tx.replies.disclose(ctx)
 	}
 	switch {
 	case err != nil:
@@ -130,7 +133,7 @@ func (r *queryRunner) execute(q *planner.Query, env *expr.Env, yield func() erro
 // disclosing returns yield for the rows of a plan that writes, such as those of RETURNING.
 func (r *queryRunner) disclosing(ctx *sql.Context, yield func() error) func() error {
 	return func() error {
-		if err := r.tx.disclose(ctx); err != nil {
+		if err := r.tx.replies.disclose(ctx); err != nil {
 			return err
 		}
 		return yield()
@@ -139,12 +142,12 @@ func (r *queryRunner) disclosing(ctx *sql.Context, yield func() error) func() er
 
 // enter makes the database whose rows a plan uses the transaction's main one.
 func (r *queryRunner) enter(q *planner.Query, env *expr.Env) error {
-	if q.CallsWriter || q.CallsLocker() && r.tx.mode == txnmode.Snapshot {
+	if q.CallsWriter || q.CallsLocker() && r.tx.mode() == txnmode.Snapshot {
 		if err := r.tx.admitWriter(); err != nil {
 			return err
 		}
 	}
-	if r.vars.Temporary != nil && r.tx.mode.ReadOnly() && r.run.statement.Is(parse.LocksForUpdate) && q.LocksStoredRows() {
+	if r.vars.Temporary != nil && r.tx.mode().ReadOnly() && r.run.statement.Is(parse.LocksForUpdate) && q.LocksStoredRows() {
 		return txn.ErrReadOnly // see postponesRefusal
 	}
 	r.run.phase = executing

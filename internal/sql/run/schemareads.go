@@ -27,7 +27,7 @@ var errSchemaMoved = fmt.Errorf("%w: the schema has changed", txn.ErrConflict)
 func (tx *txnManager) noteSchemas(failure error) error {
 	run := tx.run
 	shown := failure == nil || !tx.saysNothing(failure) && tx.reads.failure() == nil
-	if !shown || !tx.mode.Open() || tx.mode == txnmode.Past || tx.main != nil || run.request.Describe {
+	if !shown || !tx.mode().Open() || tx.mode() == txnmode.Past || tx.main != nil || run.request.Describe {
 		return nil
 	}
 	read := tx.described()

@@ -111,7 +111,7 @@ func (s *Session) Autocommit() bool { return s.vars.Autocommit }
 // InTransaction reports whether a transaction is open, and if it is read-only. One that has only
 // read a schema counts, since a driver sends no COMMIT otherwise, and the next transaction would inherit the read.
 func (s *Session) InTransaction() (open, readOnly bool) {
-	return s.tx.mode.Open() || len(s.tx.schemas) > 0, s.tx.mode.Open() && s.tx.mode.ReadOnly()
+	return s.tx.mode().Open() || len(s.tx.schemas) > 0, s.tx.mode().Open() && s.tx.mode().ReadOnly()
 }
 
 // Released reports whether the client is to be disconnected after the reply. It has

@@ -16,7 +16,7 @@ import (
 func (s *Local) Export() forward.State {
 	tx, info := s.tx, s.state.GetLastQueryInfo()
 	state := forward.State{
-		Flags: (modeFlags[tx.mode]|flagOf(tx.next.readOnly, forward.NextReadOnly, forward.NextReadWrite)|
+		Flags: (modeFlags[tx.mode()]|flagOf(tx.next.readOnly, forward.NextReadOnly, forward.NextReadWrite)|
 			flagOf(tx.next.readCommitted, forward.NextReadCommitted, forward.NextSerializable)).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).With(forward.Provisional, tx.showedProvisional).
 			With(forward.Locking, s.locks.KeepsOthers()).With(forward.KeepsGlobalLocks, s.locks.KeepsGlobal()).
@@ -91,7 +91,7 @@ func choiceOf(flags, yes, no forward.Flags) *bool {
 }
 
 // Mode returns that of the transaction. It is never a failed one, of which only the client's end knows.
-func (s *Local) Mode() txnmode.Mode { return s.tx.mode }
+func (s *Local) Mode() txnmode.Mode { return s.tx.mode() }
 
 // ShowedProvisional reports whether a reply of the transaction has not waited for the commits that it showed.
 func (s *Local) ShowedProvisional() bool { return s.tx.showedProvisional }
@@ -103,27 +103,30 @@ func (s *Local) Moment() base.Timestamp { return s.tx.snapshotMoment() }
 func (s *Local) RollBack() { s.tx.abort() }
 
 // ReadAsOf begins a dump's transaction that reads every database as of a moment. No transaction may be open.
-func (s *Local) ReadAsOf(moment base.Timestamp) { s.tx.mode, s.tx.moment = txnmode.Past, moment }
+func (s *Local) ReadAsOf(moment base.Timestamp) {
+	s.tx.machine.Step(txnmode.Opens(txnmode.Past))
+	s.tx.moment = moment
+}
 
 // DoubtTemporary follows a commit whose outcome is unknown, and which may have changed temporary tables.
 func (s *Local) DoubtTemporary() { s.tx.doubtTemporary() }
 
 // Mark is the session, outside its transaction, as it was before some replies that have yet to be confirmed.
 type Mark struct {
-	saved  savedState
+	saved  undoPoint
 	forget func()
 }
 
 // Mark sets m, which from then on hears of every change to a variable, on this node or another. Unmark must follow.
 func (s *Local) Mark(m *Mark) {
-	m.saved = s.tx.save()
+	m.saved = s.tx.undo.save()
 	m.saved.variables, m.forget = s.vars.Mark()
 }
 
 // Rewind takes the error that replaces the replies since m. A variable or a warning could show what they would have.
 func (s *Local) Rewind(m *Mark, err error) {
 	tables := s.vars.Temporary
-	s.restore(&m.saved)
+	s.tx.undo.restore(&m.saved)
 	if s.vars.Temporary != tables && sqlerr.UnknownOutcome.Is(sqlerr.Translate(err)) {
 		s.tx.doubtTemporary()
 	}

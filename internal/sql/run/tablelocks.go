@@ -45,7 +45,7 @@ func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) erro
 	if err != nil || d != nil && !isLocal(lock) {
 		return err
 	}
-	l.tx.mode = txnmode.ReadLocks
+	l.tx.machine.Step(txnmode.Opens(txnmode.ReadLocks))
 	for _, c := range claims.All() { // the snapshot is taken at the first read, so after any holder of a WRITE lock has finished
 		if err := l.useTable(ctx, d, c); err != nil && err != errUnlocked {
 			l.tx.abort()
@@ -79,7 +79,7 @@ func (l *lockHost) takeTables(ctx *sql.Context, d *storage.Database, st *sqlpars
 // claimsOf checks the tables of a LOCK TABLES. The database is nil if they are all the node's own, and only read.
 func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *storage.Database, claims tablelock.Claims, err error) {
 	writes := slices.ContainsFunc(lock.Tables, locksForWrite)
-	l.tx.mode = txnmode.Reading
+	l.tx.machine.Step(txnmode.Opens(txnmode.Reading))
 	defer l.tx.abort()
 	for _, locked := range lock.Tables {
 		name := locked.Table.(*sqlparser.AliasedTableExpr).Expr.(sqlparser.TableName)
@@ -147,7 +147,7 @@ func (l *lockHost) claim(ctx *sql.Context, d *storage.Database, claims *tableloc
 	} else if err == nil {
 		err = reach.table(name, named.Mode)
 	}
-	if unconfirmed := l.tx.confirm(ctx, err != nil); unconfirmed != nil {
+	if unconfirmed := l.tx.replies.confirm(ctx, err != nil); unconfirmed != nil {
 		return unconfirmed
 	}
 	return err
@@ -155,7 +155,7 @@ func (l *lockHost) claim(ctx *sql.Context, d *storage.Database, claims *tableloc
 
 // unlockTables runs UNLOCK TABLES, which commits only if the session has locked some.
 func (l *lockHost) unlockTables(ctx *sql.Context) error {
-	if l.tx.mode != txnmode.ReadLocks && !l.HoldsTables() {
+	if l.tx.mode() != txnmode.ReadLocks && !l.HoldsTables() {
 		return nil
 	}
 	defer l.ReleaseTables()
@@ -250,7 +250,7 @@ func (s *host) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Claim
 		}
 	}
 	if c.Mode == tablelock.Write && (s.vars.Temporary != nil || st.Kind == parse.Define) {
-		_, action := s.tx.mode.On(txnmode.Write)
+		_, action := s.tx.mode().On(txnmode.Write)
 		if err := cmp.Or(s.tx.admit(action), s.tx.refuseWrite(d)); err != nil {
 			return err
 		}

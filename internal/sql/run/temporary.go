@@ -46,12 +46,12 @@ func (tx *txnManager) doubtTemporary() {
 // postponesRefusal reports whether a write in a read-only transaction may begin, as it may be to temporary tables alone.
 // It is refused when it reaches any other.
 func (tx *txnManager) postponesRefusal(action txnmode.Action) bool {
-	return action == txnmode.RefuseWrite && tx.vars.Temporary != nil && tx.mode != txnmode.ReadLocks && tx.mode != txnmode.Past
+	return action == txnmode.RefuseWrite && tx.vars.Temporary != nil && tx.mode() != txnmode.ReadLocks && tx.mode() != txnmode.Past
 }
 
 // refuseWrite makes the checks that a session with temporary tables has postponed.
 func (tx *txnManager) refuseWrite(d *storage.Database) error {
-	if tx.mode.ReadOnly() {
+	if tx.mode().ReadOnly() {
 		return txn.ErrReadOnly
 	} else if d.Elsewhere() != nil || !tx.run.statement.Is(parse.Writes) {
 		return nil

@@ -20,7 +20,6 @@ import (
 // transaction is the session's open transaction or, between transactions, the
 // one around the running statement.
 type transaction struct {
-	mode txnmode.Mode
 	// showedProvisional says that a reply has not waited for the commits that it showed.
 	showedProvisional bool
 	// withheld says that a reply is being held, and what it shows is not yet confirmed.
@@ -149,8 +148,8 @@ func (tx *txnManager) undoStatement(start statementStart) {
 }
 
 // begun is false for a transaction that is open only because autocommit is off, and has done nothing.
-func (tx *transaction) begun() bool {
-	return tx.mode.Open() && (tx.mode.Explicit() || tx.main != nil || len(tx.savepoints) > 0)
+func (tx *txnManager) begun() bool {
+	return tx.mode().Open() && (tx.mode().Explicit() || tx.main != nil || len(tx.savepoints) > 0)
 }
 
 func (tx *transaction) findSavepoint(name string) (int, error) {
@@ -189,4 +188,29 @@ func (tx *transaction) releaseSavepoint(name string) error {
 
 func isConflict(err error) bool {
 	return err != nil && txn.Restartable(sqlerr.Cause(err))
+}
+
+// bareTransaction is a transaction without its reads and writes. It is all that can move to another node.
+type bareTransaction struct {
+	mode       txnmode.Mode
+	next       characteristics
+	schemas    map[string]uint64
+	savepoints []*savepoint
+
+	showedProvisional bool
+	moment            base.Timestamp
+	asked             txn.Backdating
+}
+
+func (tx *txnManager) bare() bareTransaction {
+	return bareTransaction{tx.mode(), tx.next, tx.schemas, tx.savepoints, tx.showedProvisional, tx.moment, tx.asked}
+}
+
+// resume follows abort. A replay would not set the savepoints again, so any of them disables replay.
+func (tx *txnManager) resume(b bareTransaction) {
+	tx.transaction, tx.next = transaction{schemas: b.schemas, schemasUnlogged: len(b.schemas) > 0, showedProvisional: b.showedProvisional, moment: b.moment, asked: b.asked}, b.next
+	tx.machine.Step(txnmode.Opens(b.mode))
+	for _, p := range b.savepoints {
+		tx.savepoints, tx.log.lost = append(tx.savepoints, &savepoint{name: p.name}), true
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
@@ -24,10 +25,13 @@ import (
 )
 
 // txnManager owns the session's transaction. It begins a txn.Txn on each database as that is first used,
-// confirms reads before a reply (confirm.go), and makes one attempt to commit. Retrying is left to the retrier.
+// and makes one attempt to commit. Retrying is left to the retrier.
 type txnManager struct {
 	*core
 	transaction
+	machine txnmode.Machine
+	replies confirmer
+	undo    undoLog
 
 	next         characteristics
 	lastCommit   base.Commit
@@ -42,18 +46,22 @@ type txnManager struct {
 	committedTemporary bool
 	// onGrowth is afford, bound once and not for each transaction.
 	onGrowth func(context.Context, int64) error
-	// assign is Session.assign.
+	// assign is Local.assign.
 	assign func(variable.Name, variable.Value) error
 	// permit is lockset.Set.Pin, or nil outside a cluster.
 	permit func(context.Context) (txn.Permit, error)
 	// guards is lockset.Set.Guards.
 	guards func() txn.Guards
-	// holdsLocks is Session.holdsLocks.
+	// grants is lockset.Set.Grants.
+	grants func() lockset.Mark
+	// holdsLocks is Local.holdsLocks.
 	holdsLocks func() bool
 
 	meter   *statementMeter
 	hotRows *hotRowPolicy
 }
+
+func (tx *txnManager) mode() txnmode.Mode { return tx.machine.Mode() }
 
 // on returns the transaction on a database, which becomes the main one if its rows are to be used.
 func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
@@ -97,7 +105,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 	i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d })
 	if i < 0 {
-		if tx.mode.OnSnapshot() || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
+		if tx.mode().OnSnapshot() || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
 			if err := tx.awaitPending(); err != nil {
 				return nil, err
 			}
@@ -122,19 +130,19 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	tx.lastOpened = d
 	var policy hotrows.Policy
 	var skips txn.Skips
-	if tx.mode.Open() && !tx.mode.OnSnapshot() {
+	if tx.mode().Open() && !tx.mode().OnSnapshot() {
 		policy, skips = tx.hotRows.on(d), tx.run
 	}
 	restarts := 0
-	if tx.run.Has(rerun.Crossed) && tx.mode.Open() {
+	if tx.run.Has(rerun.Crossed) && tx.mode().Open() {
 		restarts = tx.callRestarts
 	}
 	t := d.Manager().Begin(txn.Options{
 		Restarts:     restarts,
-		ReadOnly:     tx.mode.OnSnapshot(),
-		Dated:        tx.dumping() && tx.mode == txnmode.Snapshot,
+		ReadOnly:     tx.mode().OnSnapshot(),
+		Dated:        tx.dumping() && tx.mode() == txnmode.Snapshot,
 		Backdating:   tx.asked,
-		OneShot:      !tx.mode.Open(),
+		OneShot:      !tx.mode().Open(),
 		Wary:         tx.replayFailed,
 		Pipelined:    policy.Pipelined,
 		LockedReads:  policy.Provisional == hotrows.LockedReads,
@@ -157,11 +165,11 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 
 		ImplicitLockBytes: tx.engine.workMemory.Bytes() / implicitLocksInWorkBytes,
 	})
-	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.asked.At.IsZero() && tx.mode.OnSnapshot(), tableReleases: d.TableLocks.Releases()}
+	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.asked.At.IsZero() && tx.mode().OnSnapshot(), tableReleases: d.TableLocks.Releases()}
 }
 
 func (tx *txnManager) onlyReads() bool {
-	return tx.mode.SaidReadOnly() || tx.mode == txnmode.Reading
+	return tx.mode().SaidReadOnly() || tx.mode() == txnmode.Reading
 }
 
 // admitSharer lets a READ ONLY transaction take locks, before a query that does.
@@ -180,7 +188,7 @@ func (tx *txnManager) admit(action txnmode.Action) error {
 	case txnmode.RefuseWrite:
 		return txn.ErrReadOnly
 	case txnmode.Upgrade:
-		tx.mode = txnmode.Explicit
+		tx.machine.Step(txnmode.Write)
 		for t := range tx.all {
 			if t.keepsSnapshot {
 				t.KeepToSnapshot()
@@ -251,7 +259,7 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 	var commit base.Commit
 	if pending != nil {
 		commit, err = pending.Commit(ctx, tx.main.Txn)
-	} else if tx.temporary != nil && !tx.mode.Open() && !tx.main.Wrote() { // it need not wait for commits that it has not read
+	} else if tx.temporary != nil && !tx.mode().Open() && !tx.main.Wrote() { // it need not wait for commits that it has not read
 		err = tx.main.ConfirmReads(ctx)
 	} else {
 		commit, err = tx.main.Commit(ctx)
@@ -278,6 +286,7 @@ func (tx *txnManager) abort() {
 	tx.endAuxiliary()
 	tx.log.forget(tx.engine.replayBudget)
 	tx.transaction = transaction{}
+	tx.machine.Step(txnmode.Ended)
 	tx.ended++
 	tx.memory.keepTransaction(0)
 }
@@ -329,7 +338,7 @@ func (tx *txnManager) prepareEffect(effect rerun.Effects) error {
 	if tx.main != nil {
 		tx.advise(tx.main)
 	}
-	return tx.confirmBeforeEffect()
+	return tx.replies.confirmBeforeEffect()
 }
 
 // failureOf classifies an error that has ended the transaction, and that no replay has cured.

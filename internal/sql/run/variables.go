@@ -144,7 +144,7 @@ func (s *host) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Type)
 		return err
 	}
 	if s.run.writes() {
-		if err := s.tx.disclose(ctx); err != nil {
+		if err := s.tx.replies.disclose(ctx); err != nil {
 			return err
 		}
 	}
@@ -160,7 +160,7 @@ func (s *Local) assign(x variable.Name, to variable.Value) error {
 		return nil
 	}
 	s.run.Add(rerun.Changed)
-	s.retrier.keepFirstValue(x, old)
+	s.tx.undo.note(x, old)
 	return nil
 }
 

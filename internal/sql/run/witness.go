@@ -70,7 +70,7 @@ func (s *Local) mayGoAhead(req *Request) bool {
 	if !req.Statement.Is(parse.ChangesRows) || req.Describe {
 		return false
 	}
-	first := s.tx.main == nil && (s.tx.mode.Open() || !s.vars.Autocommit)
+	first := s.tx.main == nil && (s.tx.mode().Open() || !s.vars.Autocommit)
 	strict := s.holdsLocks() || s.tx.asksReadCommitted() || s.vars.Temporary != nil
 	return !first && !strict && s.engine.catalog.CanBeTimed()
 }
@@ -118,7 +118,7 @@ func (s *Local) needsWitness(req *Request, outcome error) bool {
 		return !s.saysNothing(outcome) || s.leftTraces(req)
 	case len(s.tx.auxiliary) > 0: // no commit is fenced by those databases
 		return true
-	case !s.tx.mode.Open():
+	case !s.tx.mode().Open():
 		return false // its commit sees to it
 	}
 	return !s.run.plainOK || s.run.Has(rerun.Changed|rerun.Raised) || s.state.WarningCount() > 0 || req.Statement.Is(parse.UsesSession)

@@ -114,7 +114,7 @@ func (s *Session) answer(c *command) {
 		return
 	}
 	st := s.Named(c.Statement)
-	if st.Is(parse.ReplacesPrepared) && c.err != nil && conn.MayPass(c.err) { // it may not have come as far as discarding the old statement
+	if st.Is(parse.ReplacesPrepared) && c.err != nil && s.Variables().Prepared(st.Object) != nil { // as in MySQL, the old statement goes all the same
 		s.Variables().SetPrepared(st.Object, nil)
 		s.router.noteLocalChange()
 	}

@@ -3,8 +3,11 @@
 //
 // Invariants:
 //   - From Lost, only a ROLLBACK, a BEGIN or a COMMIT leads anywhere else, and that COMMIT fails.
+//   - An open transaction changes its mode only by ending, or by the Upgrade of a Snapshot.
 //   - A transaction that fails becomes Lost, unless its client is sure to know that it has ended.
 package txnmode
+
+import "fmt"
 
 // Mode is what kind of transaction a session has.
 type Mode uint8
@@ -114,7 +117,15 @@ const (
 	// Unexpected is all the rest. In MySQL such a statement fails alone, or with its connection, so
 	// an application may catch the error and carry on, and a driver may never report it.
 	Unexpected
+
+	// Ended says that the transaction has been committed or rolled back.
+	Ended
+	opens // see Opens
 )
+
+// Opens returns the event that gives a session with no open transaction one in the given mode: that of Default or Begun,
+// or that of a transaction which has come from another node.
+func Opens(m Mode) Event { return opens + Event(m) }
 
 // Action is what a session must do for a transition.
 type Action uint8
@@ -140,11 +151,30 @@ const (
 	UnlockAndRepeatLoss
 	// Disconnect ends the session after the reply.
 	Disconnect
+	// Impossible is a bug: the event cannot happen in that mode.
+	Impossible
 )
+
+// Machine is the mode of a session's transaction at the owner's end, which never knows of a failed one. The zero Machine is Idle.
+type Machine struct{ mode Mode }
+
+// Mode returns the present mode.
+func (m *Machine) Mode() Mode { return m.mode }
+
+// Step is the only way in which the mode changes.
+func (m *Machine) Step(e Event) {
+	next, action := m.mode.On(e)
+	if action == Impossible || next.Failed() {
+		panic(fmt.Sprintf("txnmode: event %d in mode %d", e, m.mode))
+	}
+	m.mode = next
+}
 
 // On returns the mode that follows an event, and what it takes to get there.
 func (m Mode) On(e Event) (Mode, Action) {
 	switch {
+	case e >= Ended:
+		return m.onOpenOrEnd(e)
 	case e >= Expected:
 		return m.onFailure(e)
 	case m.Failed():
@@ -159,6 +189,18 @@ func (m Mode) On(e Event) (Mode, Action) {
 		return Reading, Proceed
 	}
 	return m, Proceed
+}
+
+func (m Mode) onOpenOrEnd(e Event) (Mode, Action) {
+	switch {
+	case m.Failed():
+		return m, Impossible
+	case e == Ended:
+		return Idle, Proceed
+	case m.Open() || Mode(e-opens).Failed():
+		return m, Impossible
+	}
+	return Mode(e - opens), Proceed
 }
 
 func (m Mode) onBoundary(e Event) (Mode, Action) {

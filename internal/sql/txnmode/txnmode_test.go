@@ -48,3 +48,32 @@ func TestNothingFollowsALossUntilTheClientEndsItsTransaction(t *testing.T) {
 		}
 	}
 }
+
+// This takes a Machine through every event in every mode that it can reach.
+func TestAnOpenTransactionKeepsItsModeUntilItEnds(t *testing.T) {
+	for m := range Past + 1 {
+		for e := range Opens(Uncommitted) + 1 {
+			var machine Machine
+			machine.Step(Opens(m))
+			panicked := func() (panicked bool) {
+				defer func() { panicked = recover() != nil }()
+				machine.Step(e)
+				return false
+			}()
+			next := machine.Mode()
+			upgraded := m == Snapshot && next == Explicit && (e == Write || e == Share)
+			switch {
+			case next.Failed(), panicked && next != m:
+				t.Errorf("event %d takes %s to %s", e, modes[m], modes[next])
+			case m.Open() && next != m && next != Idle && !upgraded:
+				t.Errorf("event %d changes the open %s to %s", e, modes[m], modes[next])
+			case e == Ended && next != Idle:
+				t.Errorf("%s outlasts its end", modes[m])
+			case e >= Opens(Idle) && panicked != (m.Open() || e >= Opens(Lost)):
+				t.Errorf("opening %s in %s: panicked is %t", modes[e-Opens(Idle)], modes[m], panicked)
+			case e >= Opens(Idle) && !panicked && Opens(next) != e:
+				t.Errorf("opening %s in %s gives %s", modes[e-Opens(Idle)], modes[m], modes[next])
+			}
+		}
+	}
+}

@@ -11,8 +11,6 @@ package variable
 import (
 	"bytes"
 	"context"
-	"iter"
-	"maps"
 	"slices"
 	"strings"
 
@@ -95,6 +93,12 @@ func User(name string) Name { return Name{name: strings.ToLower(name)} }
 // System returns the name of a system variable.
 func System(name string) Name { return Name{name: strings.ToLower(name), system: true} }
 
+// Prepared returns the name of a statement from PREPARE, whose value is a *parse.Statement.
+func Prepared(name string) Name { return Name{name: strings.ToLower(name), prepared: true} }
+
+// IsPrepared reports whether x is such a name.
+func (x Name) IsPrepared() bool { return x.prepared }
+
 // NewValue returns a value. Only a user variable has a type.
 func NewValue(v any, t sql.Type) Value { return Value{v, t} }
 
@@ -117,6 +121,8 @@ func (v Value) Bytes() int64 { return expr.BoxedBytes(v.v) }
 func (s *Set) Get(x Name) (current Value) {
 	if x.temporary {
 		current.v = s.Temporary
+	} else if x.prepared {
+		current.v = s.prepared[x.name]
 	} else if !x.system {
 		current.t, current.v, _ = s.base.GetUserVariable(s.ctx, x.name)
 	} else {
@@ -127,6 +133,10 @@ func (s *Set) Get(x Name) (current Value) {
 
 // Put changes a variable.
 func (s *Set) Put(x Name, to Value) (err error) {
+	if x.prepared {
+		s.SetPrepared(x.name, to.v.(*parse.Statement))
+		return nil
+	}
 	x.name = strings.Clone(x.name) // or it would keep the whole text of its statement
 	s.keepForCaller(x)
 	for _, marked := range s.marks {
@@ -216,9 +226,6 @@ func (s *Set) SetPrepared(name string, st *parse.Statement) {
 
 // Prepared returns the statement that PREPARE gave a lower-case name, or nil.
 func (s *Set) Prepared(name string) *parse.Statement { return s.prepared[name] }
-
-// AllPrepared yields the statements that have names.
-func (s *Set) AllPrepared() iter.Seq2[string, *parse.Statement] { return maps.All(s.prepared) }
 
 // PreparedCount returns how many statements have names.
 func (s *Set) PreparedCount() int { return len(s.prepared) }

@@ -40,6 +40,7 @@ func TestForwarded(t *testing.T) {
 		"Cursors":                          TestCursors,
 		"ParametersKeepTheirTypes":         TestParametersKeepTheirTypes,
 		"Overload":                         TestOverloadRefusesOnlyWhatCanBeSentAgain,
+		"FewFrames":                        TestFewFramesLieBetweenTheProtocolAndTheExecutor,
 		"Images":                           TestImages,
 	} {
 		t.Run(name, test)
