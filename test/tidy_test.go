@@ -20,6 +20,7 @@ var updateExceptions = flag.Bool("update", false, "have TestTidy lower or remove
 const (
 	exceptionsFile = "testdata/tidy.txt"
 	maxComplexity  = 20
+	maxMethods     = 80
 )
 
 // gates are the methods that ask about a cluster version.
@@ -28,9 +29,10 @@ var gates = []string{"Supports", "Active", "mayWrite"}
 // statementPackages do the work of statements, as do the packages under them. The exceptions there only wait, or serve the whole node or database.
 var statementPackages = []string{"internal/sql", "internal/txn", "internal/engine/blob", "internal/engine/btree", "internal/engine/pack", "internal/engine/replay"}
 
-// debt is of one of four kinds, each with a size:
+// debt is of one of five kinds, each with a size:
 //
 //	complexity  a function's cyclomatic complexity, if it is over maxComplexity
+//	methods     how many methods a type declares, rounded up to a multiple of ten, if that is over maxMethods
 //	unsafe      how often a package uses unsafe
 //	gates       how often a package calls one of gates
 //	goroutines  how often a function of statementPackages starts or gathers goroutines, or recovers, without package contain
@@ -45,6 +47,13 @@ func TestTidy(t *testing.T) {
 			addDebts(found, strings.TrimPrefix(filepath.Dir(path), "../"), file)
 		}
 	})
+	for d, size := range found {
+		if d.kind == "methods" && size > maxMethods {
+			found[d] = (size + 9) / 10 * 10
+		} else if d.kind == "methods" {
+			delete(found, d)
+		}
+	}
 	for d, size := range found {
 		if size > allowed[d] {
 			t.Errorf("%s %s %d: this is more than %s allows", d.kind, d.place, size, exceptionsFile)
@@ -92,6 +101,9 @@ func addDebts(found map[debt]int, pkg string, file *ast.File) {
 				found[debt{"gates", pkg}]++
 			}
 		case *ast.FuncDecl:
+			if receiver, _, isMethod := strings.Cut(functionName(node), "."); isMethod {
+				found[debt{"methods", pkg + "." + receiver}]++
+			}
 			if n := complexity(node); n > maxComplexity {
 				found[debt{"complexity", pkg + "." + functionName(node)}] += n // a package may have several called init
 			}
@@ -162,7 +174,7 @@ func TestTidyCountsEachKindOfDebt(t *testing.T) {
 	must(t, err)
 	found := map[debt]int{}
 	addDebts(found, "p", file)
-	if want := (map[debt]int{{"complexity", "p.T.over"}: 21, {"unsafe", "p"}: 2, {"gates", "p"}: 2}); !maps.Equal(found, want) {
+	if want := (map[debt]int{{"complexity", "p.T.over"}: 21, {"methods", "p.T"}: 1, {"unsafe", "p"}: 2, {"gates", "p"}: 2}); !maps.Equal(found, want) {
 		t.Errorf("got %v, want %v", found, want)
 	}
 }
