@@ -50,21 +50,3 @@ func (l *levelFlag) Set(text string) error {
 	*l = levelFlag(level)
 	return err
 }
-
-func newPipelineCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "pipeline DB on|off|default",
-		Short: `Another spelling of hot-rows: "on" is pipelined, and "off" is durable`,
-		Example: `  varve pipeline shop on
-  varve pipeline shop default`,
-		Args: cobra.ExactArgs(2),
-	}
-	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
-		_, err := admin.call(cmd.Context(), "set_pipeline_hot_rows", args[0], args[1])
-		text := fmt.Sprintf("pipelining of hot rows is %s for %s", args[1], args[0])
-		if args[1] == "default" {
-			text = fmt.Sprintf("%s follows its node's --hot-rows", args[0])
-		}
-		return map[string]string{"name": args[0], "pipelineHotRows": args[1]}, text, err
-	})
-}

@@ -95,7 +95,7 @@ node log in as root, with the password in VARVE_ROOT_PASSWORD, or as --user, wit
 	}
 	group("Run", newServeCommand())
 	group("Operate", newStatusCommand(), newTopCommand(), newMoveCommand(), newDrainCommand(), newRemoveNodeCommand(),
-		newSuspensionsCommand(), newImportCommand(), newCutoverCommand(), newFeedCommand(), newPaceCommand(), newLogStoresCommand(), newHotRowsCommand(), newReplicasCommand(), newPipelineCommand(), newUpgradeCommand())
+		newSuspensionsCommand(), newImportCommand(), newCutoverCommand(), newFeedCommand(), newPaceCommand(), newLogStoresCommand(), newHotRowsCommand(), newReplicasCommand(), newUpgradeCommand())
 	group("Go back in time", newHistoryCommand(), newLogCommand(), newRestoreCommand(), newBranchCommand(), newUndropCommand(), newRenameCommand(), newRetainCommand())
 	group("Survive the loss of the store", newBackupCommand(), newRecoverCommand(), newAdoptCommand())
 	group("Examine a store, with no node", newDoctorCommand(), newCheckCommand(), newInspectCommand())

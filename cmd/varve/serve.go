@@ -27,7 +27,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
-	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // rootPasswordVariable is unset by default, which leaves root without a password.
@@ -39,13 +38,13 @@ const rootPasswordVariable = "VARVE_ROOT_PASSWORD"
 
 type serveOptions struct {
 	server.Config
-	store, tlsCert, tlsKey  string
-	cluster                 clusterOptions
-	logLevel                slog.Level
-	logFormat               string
-	longQueryTime           time.Duration
-	drainOnStop             time.Duration
-	askNTP, pipelineHotRows bool
+	store, tlsCert, tlsKey string
+	cluster                clusterOptions
+	logLevel               slog.Level
+	logFormat              string
+	longQueryTime          time.Duration
+	drainOnStop            time.Duration
+	askNTP                 bool
 }
 
 func newServeCommand() *cobra.Command {
@@ -73,9 +72,6 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
       --etcd http://etcd1:2379,http://etcd2:2379 --peer-listen :7306`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if options.pipelineHotRows && options.HotRows == "" {
-				options.HotRows = hotrows.Pipelined
-			}
 			return runServe(cmd.Context(), cmd.OutOrStdout(), options)
 		},
 	}
@@ -118,7 +114,6 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	flags.UintVar(&options.RacedReads, "raced-reads", objstore.DefaultRacedReads, "most extra `requests` a second that each database may spend to shorten cache misses; each is $1 a month")
 	// Off by default: see the levels in internal/txn/hotrows.
 	flags.Var((*levelFlag)(&options.HotRows), "hot-rows", "durable (the default), locked or pipelined, for databases with no level of their own; \"varve help hot-rows\" says what each gives up")
-	flags.BoolVar(&options.pipelineHotRows, "pipeline-hot-rows", false, "the same as --hot-rows pipelined, unless that flag is given")
 	flags.IntVar(&options.MaxConnections, "max-connections", 20000, "most clients at once")
 	flags.IntVar(&options.MaxPerDatabase, "max-database-connections", 10000, "most of them, and of other nodes' clients, on one database")
 	// Off by default: see shedVariable in internal/sql/variable/define.go.

@@ -109,7 +109,7 @@ func TestSlowNoCommandWaitsForEverOnWhatHasFallenSilent(t *testing.T) {
 		{"doctor --store s3://bucket", "never", "ran out of time"},
 	}
 	for line := range strings.SplitSeq("status,top,move d --to n,drain n,remove-node n,suspensions,feed d on,pace d 9,hot-rows d locked,"+
-		"pipeline d on,replicas d 1,upgrade,history,log d,restore d --to 2027-01-04T09:30:00Z --as e,branch d --as e,undrop d,rename d e,"+
+		"replicas d 1,upgrade,history,log d,restore d --to 2027-01-04T09:30:00Z --as e,branch d --as e,undrop d,rename d e,"+
 		"retain d 1h,backup d --to s3://b,backup --all --to s3://b,recover d --from s3://b --as e,recover --all --from s3://b", ",") {
 		cases = append(cases, silence{line, "varve.", "lost the connection"})
 	}

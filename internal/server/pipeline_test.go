@@ -20,10 +20,10 @@ func TestWhoDecidesOnPipelining(t *testing.T) {
 	}{
 		{false, "default", "inherit", false},
 		{true, "default", "inherit", true},
-		{true, "off", "inherit", false},
-		{false, "on", "inherit", true},
-		{true, "on", "off", false},
-		{false, "off", "on", true},
+		{true, "durable", "inherit", false},
+		{false, "pipelined", "inherit", true},
+		{true, "pipelined", "off", false},
+		{false, "durable", "on", true},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
@@ -34,8 +34,8 @@ func TestWhoDecidesOnPipelining(t *testing.T) {
 			p, err := startWith(t.Context(), t, cfg)
 			must(t, err)
 			must(t, exec(p, "root", "create database d; create table d.t (id int primary key, n int); insert into d.t values (1, 0)"))
-			must(t, exec(p, "root", "call varve.set_pipeline_hot_rows('d', 'on'); call varve.set_pipeline_hot_rows('d', '"+c.database+"')"))
-			if exec(p, "root", "call varve.set_pipeline_hot_rows('d', 'sometimes')") == nil {
+			must(t, exec(p, "root", "call varve.set_hot_rows('d', 'pipelined'); call varve.set_hot_rows('d', '"+c.database+"')"))
+			if exec(p, "root", "call varve.set_hot_rows('d', 'sometimes')") == nil {
 				t.Error("any word is accepted")
 			}
 			if got := follows(t, p, c.session); got != c.want {
@@ -77,7 +77,7 @@ func followWithPipeliningOff(t *testing.T, tells string) {
 	p, err := start(t.Context(), t, simstore.NewMemory(), "127.0.0.1:0", "")
 	must(t, err)
 	must(t, exec(p, "root", "create database d; create table d.t (id int primary key, n int); insert into d.t values (1, 0); "+
-		"call varve.set_pipeline_hot_rows('d', 'on')"))
+		"call varve.set_hot_rows('d', 'pipelined')"))
 	pool, err := sql.Open("mysql", fmt.Sprintf("root@tcp(%s)/d?multiStatements=true", p.MySQLAddr))
 	must(t, err)
 	defer pool.Close()
@@ -91,7 +91,7 @@ func followWithPipeliningOff(t *testing.T, tells string) {
 		return conn
 	}
 	_, follower := takeRow(), takeRow()
-	must(t, exec(p, "root", "call varve.set_pipeline_hot_rows('d', 'off')"))
+	must(t, exec(p, "root", "call varve.set_hot_rows('d', 'durable')"))
 
 	if _, err := follower.ExecContext(t.Context(), tells); err == nil || !strings.Contains(err.Error(), "50001") {
 		t.Errorf("got %v", err)

@@ -56,7 +56,6 @@ var commandPrivileges = map[string]account.Staff{
 	"set_retention":         onlySuper,
 	"set_default_retention": onlySuper,
 	"set_hot_rows":          onlySuper, // these two change what a tenant's reads promise
-	"set_pipeline_hot_rows": onlySuper,
 	"set_log_stores":        onlySuper, // commits go there
 	"set_feed":              onlySuper,
 	"list_commits":          onlySuper,

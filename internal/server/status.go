@@ -75,7 +75,6 @@ func (p *Process) addOperatorCommands(commands map[string]session.Command) map[s
 	commands["log_stores"] = session.Command{Columns: []string{"json"}, Run: p.describeLogStores}
 	commands["set_log_stores"] = session.Command{Args: 1, Run: p.setLogStores}
 	commands["set_hot_rows"] = session.Command{Args: 2, Run: coded(p.setHotRows)}
-	commands["set_pipeline_hot_rows"] = session.Command{Args: 2, Run: coded(p.setPipelineHotRows)}
 	return commands
 }
 

@@ -108,7 +108,7 @@ func setUp() {
 		} else if db == "main" {
 			qs = append(qs, bigTable()...)
 		} else if db == "piped" {
-			qs = append(qs, "CALL varve.set_pipeline_hot_rows('piped', 'on')")
+			qs = append(qs, "CALL varve.set_hot_rows('piped', 'pipelined')")
 		}
 		if *replicas > 0 {
 			qs = append(qs, fmt.Sprintf("CALL varve.set_replicas('%s', %d)", db, *replicas))

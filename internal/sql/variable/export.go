@@ -50,13 +50,10 @@ type portable struct {
 	Type             string
 	Value            any
 	AsText           bool // Value is as a client would get it, except that a DECIMAL has all its places
-	ExactMode        bool // without it, release 0.3.0 may respell an sql_mode
 
-	Temporary bool // it is TemporaryTables, which needs version.Release030
+	Temporary bool // it is TemporaryTables
 	Tables    []storage.TemporaryUpdate
 }
-
-var sqlModeName = System(sql.SqlModeSessionVar)
 
 // ExportAllNext makes the next Export complete, for a new remote session.
 func (s *Set) ExportAllNext() {
@@ -107,7 +104,7 @@ func (s *Set) portable(x Name) portable {
 	if x.temporary {
 		return portable{Temporary: true, Tables: s.Temporary.Export(s.changes.told == 0)}
 	}
-	p := portable{Name: x.name, System: x.system, Prepared: x.prepared, ExactMode: x == sqlModeName}
+	p := portable{Name: x.name, System: x.system, Prepared: x.prepared}
 	if x.prepared {
 		if st := s.prepared[x.name]; st != nil {
 			p.Value = st.Append(nil)

@@ -26,7 +26,7 @@ type Global struct {
 // notForTheCluster says why a variable cannot be set for every client at once.
 var notForTheCluster = map[string]string{
 	durableReadsVariable: "it can show a client commits that are then lost, so each session must ask for it",
-	pipelineVariable:     "it can show a client writes that never commit; choose it in a session, or for a database with varve pipeline",
+	pipelineVariable:     "it can show a client writes that never commit; choose it in a session, or for a database with varve hot-rows",
 	importChunkVariable:  "it is a step of one session's import",
 }
 

@@ -72,7 +72,7 @@ type Settings struct {
 	HotRows StoredLevel `json:"pipelineHotRows,omitempty"`
 }
 
-// StoredLevel is a hotrows.Level as it is stored, and as "varve pipeline" spells it. Release 0.2.0
+// StoredLevel is a hotrows.Level as it is stored. Release 0.2.0
 // keeps any word here and takes all but "on" for "off", so a new level needs no cluster version.
 type StoredLevel string
 
