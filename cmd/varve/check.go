@@ -13,12 +13,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
+	"github.com/varvedb/varve/internal/objstore/stores"
 	"github.com/varvedb/varve/internal/tool/check"
 	"github.com/varvedb/varve/internal/tool/inspect"
 )
@@ -35,7 +38,13 @@ func readStore(ctx context.Context, url string, work func(context.Context, *db.E
 	}
 	defer pages.Close()
 	itsBackups := func(context.Context, string) (objstore.Bucket, error) { return bucket, nil }
-	env := db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{}), Cache: pages, OpenStore: itsBackups})
+	store := objstore.NewClient(bucket, objstore.Config{})
+	logStores := logstore.NewPool(logstore.Config{
+		Open: stores.Open, Adoption: func(ctx context.Context) (string, error) { return address.SeenAdoption(ctx, store) },
+	})
+	defer logStores.Close()
+	env := db.NewEnv(db.EnvConfig{Store: store, Cache: pages, OpenStore: itsBackups, LogStores: logStores})
+	defer env.Close(ctx)
 	return env.Store.WhileAnswering(ctx, func(ctx context.Context) error { return work(ctx, env) })
 }
 

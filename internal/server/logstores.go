@@ -87,7 +87,11 @@ func (p *Process) describeLogStores(ctx context.Context, _ []string) ([][]string
 	if err != nil {
 		return nil, err
 	}
-	described := status.LogStores{Stores: []status.LogStore{}, StillNeeded: []string{}}
+	needed, err := p.logKeeper.StillNeeded(ctx)
+	if err != nil {
+		return nil, err
+	}
+	described := status.LogStores{Stores: []status.LogStore{}, StillNeeded: append([]string{}, needed...)}
 	for _, store := range report.Stores {
 		described.Stores = append(described.Stores, status.LogStore(store))
 	}

@@ -312,7 +312,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	env := db.NewEnv(db.EnvConfig{
 		Store: p.store, Cache: p.cache, Owner: takeover.NewOwnerURL(advertise(p.HTTPAddr)),
 		MemtableBytes: shares.memtables, UploadBytes: shares.uploads, Logger: cfg.Logger, Version: new(version.Gate),
-		Sharing: cfg.sharing(), OpenStore: p.openOtherStore, DueBackups: p.dueBackups,
+		Sharing: cfg.sharing(), LogStores: p.logStores, OpenStore: p.openOtherStore, DueBackups: p.dueBackups,
 	})
 	p.onClose(func() {
 		closing, cancel := context.WithTimeout(context.Background(), logCloseLimit)

@@ -65,6 +65,9 @@ func (p *Process) report() status.Report {
 		warn("%s", warning)
 	}
 	r.Warnings = append(r.Warnings, p.logKeeper.Report().Warnings()...)
+	if p.env.SharedLogStats().OnMainStore {
+		warn("its commits go to the main store, as too few log stores are taking them")
+	}
 	return r
 }
 

@@ -142,6 +142,15 @@ func (f *ForkReader) Adoption(ctx context.Context) (string, error) {
 	return hex.EncodeToString(forks[len(forks)-1].Nonce[:]), nil
 }
 
+// SeenAdoption is ForkReader.Adoption for a program that writes nothing. It may be stale, so it must not be used to end a log.
+func SeenAdoption(ctx context.Context, store *objstore.Client) (string, error) {
+	r, err := newest(ctx, store, record{})
+	if len(r.Forks) == 0 {
+		return "", err
+	}
+	return r.Forks[len(r.Forks)-1], err
+}
+
 // provedNewest repeats the newest record, since only a create shows that the store hides no later one.
 func provedNewest(ctx context.Context, store *objstore.Client) (record, error) {
 	r, err := newest(ctx, store, record{})

@@ -91,6 +91,9 @@ func (k *Keeper) change(ctx context.Context, urls []string, mayReplace func(syst
 		return err
 	}
 	k.cfg.Logger.Info("the cluster's log stores are set", "stores", describe(urls))
+	if recorded.Chosen {
+		k.endStrandedSoon()
+	}
 	_, err = k.follow(ctx)
 	return err
 }

@@ -55,6 +55,8 @@ type Keeper struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	// mayBeStranded holds a token if some log may be open in the stores of an earlier choice.
+	mayBeStranded chan struct{}
 	// failedAt is when look last failed to change the choice. Only look uses it.
 	failedAt time.Time
 
@@ -68,7 +70,7 @@ type Keeper struct {
 
 // New returns a Keeper that does nothing until it is started. The caller must Close it.
 func New(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg, markedUnseen: map[string]bool{}}
+	k := &Keeper{cfg: cfg, markedUnseen: map[string]bool{}, mayBeStranded: make(chan struct{}, 1)}
 	k.ctx, k.cancel = context.WithCancel(context.Background())
 	return k
 }
@@ -80,6 +82,7 @@ func (k *Keeper) Start(ctx context.Context) error {
 	if err := k.look(ctx); errors.Is(err, logstore.ErrUnfit) {
 		return fmt.Errorf("--log-stores: %w", err)
 	}
+	k.running.Go(k.keepEnding)
 	k.running.Go(func() {
 		for clock.Sleep(k.ctx, lookEvery) == nil {
 			k.look(k.ctx)

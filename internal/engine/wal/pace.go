@@ -36,9 +36,9 @@ func (p Pace) WithLimit(requests float64) Pace {
 	return p
 }
 
-// inLogStores returns the pace of a quick log that costs as much at its limit as p does in the main store. Whoever has log stores
+// InLogStores returns the pace of a quick log that costs as much at its limit as p does in the main store. Whoever has log stores
 // wants short waits, so all of that budget may be spent whatever the load, and what is left unspent is saved.
-func (p Pace) inLogStores() Pace {
+func (p Pace) InLogStores() Pace {
 	p.Max *= quickSegmentsPerRequest
 	p.Base = p.Max
 	return p

@@ -72,7 +72,7 @@ func (l Log) NewShared(cfg SharedConfig) *Shared {
 	s.lose = sync.OnceFunc(func() { close(s.lost) })
 	sending := senderConfig{log: l, epoch: cfg.Epoch, feed: s, clock: cfg.Clock, logger: cfg.Logger}
 	if l.Quick() {
-		cfg.Pace, sending.stalled = cfg.Pace.inLogStores(), cfg.Stalled
+		cfg.Pace, sending.stalled = cfg.Pace.InLogStores(), cfg.Stalled
 	}
 	s.sender = newSender(context.Background(), sending, cfg.Pace, 0)
 	// It races out of savings of its own. Its members' together would keep it at its limit for good.
@@ -84,7 +84,7 @@ func (l Log) NewShared(cfg SharedConfig) *Shared {
 // SetPace changes the log's budget from the next segment on.
 func (s *Shared) SetPace(pace Pace) {
 	if s.sender.log.Quick() {
-		pace = pace.inLogStores()
+		pace = pace.InLogStores()
 	}
 	s.sender.pace.Store(&pace)
 }

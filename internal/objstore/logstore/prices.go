@@ -16,6 +16,11 @@ func Dollars(s objstore.Stats) float64 {
 		float64(s.BytesWritten)*dollarsPerUpload + float64(s.BytesRead)*dollarsPerDownload
 }
 
+// SegmentDollars returns the price of one segment in so many log stores, with the reads of markers that it brings, and without its bytes.
+func SegmentDollars(stores int) float64 {
+	return Dollars(objstore.Stats{Creates: int64(stores), Gets: int64(stores - 1)})
+}
+
 // Dollars is the sum for all the requests that have been sent through the Pool, which may be nil.
 func (p *Pool) Dollars() (sum float64) {
 	if p == nil {

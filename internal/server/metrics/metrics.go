@@ -116,6 +116,7 @@ func (s Series) database(manager *txn.Manager) {
 	s.Gauge("epoch", "Rises each time that the database is opened, on any node.", float64(d.Epoch))
 	s.Flag("leased", "Whether the lease holds now. An idle database lets it lapse.", d.Leased)
 	s.Flag("shared_log", "Whether it writes to its node's shared log now, and not to one of its own.", d.SharedLog)
+	s.Flag("quick_log", "Whether its commits go to the log stores now.", d.QuickLog)
 	s.Counter("shared_log_segments_total", "Its share, by bytes, of the segments of shared logs. The series of its store requests leave those out.", d.SharedSegments)
 	s.Flag("warm", "Whether the last owner's working set has been loaded.", d.Warm)
 	s.Gauge("warmed_bytes", "How much of it has been loaded so far, as stored.", float64(d.WarmedBytes))
@@ -135,6 +136,7 @@ func (s Series) sharedLogs(env *db.Env) {
 	stats := env.SharedLogStats()
 	s.counters("shared_logs_total", "Shared logs that were started; closed by another node, to take a member; or replaced by this one.", "event",
 		map[string]int64{"started": stats.Started, "lost": stats.Lost, "retired": stats.Retired})
+	s.Counter("log_stores_stalls_total", "Times that too few log stores took commits, so that the node's databases went to the main store.", float64(stats.Stalled))
 	s.Counter("shared_log_dollars_total", "What the requests of shared logs cost at S3's prices. The node's total includes it.", env.Store.For(sharedlog.Tenant).Stats().Dollars())
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -56,9 +57,10 @@ type Monitor struct {
 type watched struct {
 	manager *txn.Manager
 	// The counters when last sampled.
-	waits   txn.Waits
-	dollars float64
-	begun   uint64
+	waits    txn.Waits
+	dollars  float64
+	segments float64 // its share of those of shared logs
+	begun    uint64
 
 	used       time.Time // when it last began a transaction
 	complained time.Time
@@ -70,7 +72,7 @@ type watched struct {
 
 // Start returns a Monitor that samples until Close.
 func Start(cfg Config) *Monitor {
-	m := &Monitor{cfg: cfg, sampled: time.Now(), dollars: cfg.Env.Store.Stats().Dollars(), databases: map[base.DatabaseID]*watched{}}
+	m := &Monitor{cfg: cfg, sampled: time.Now(), dollars: nodeDollars(cfg.Env), databases: map[base.DatabaseID]*watched{}}
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	m.sampler.Go(func() {
@@ -88,10 +90,12 @@ func (m *Monitor) Close() {
 	m.sampler.Wait()
 }
 
+func nodeDollars(env *db.Env) float64 { return env.Store.Stats().Dollars() + env.LogStores.Dollars() }
+
 func (m *Monitor) sample(hotRows map[base.DatabaseID][]HotRow) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	open, now, dollars := m.cfg.Open(), time.Now(), m.cfg.Env.Store.Stats().Dollars()
+	open, now, dollars := m.cfg.Open(), time.Now(), nodeDollars(m.cfg.Env)
 	step := Activity{Elapsed: now.Sub(m.sampled), Dollars: dollars - m.dollars}
 	for id, w := range m.databases {
 		if open[id] != w.manager {
@@ -103,11 +107,11 @@ func (m *Monitor) sample(hotRows map[base.DatabaseID][]HotRow) {
 		}
 	}
 	for id, manager := range open {
-		spent := m.cfg.Env.StoreFor(id).Stats().Dollars() + objstore.CreateDollars(manager.DB().Stats().SharedSegments)
+		spent, stats := m.cfg.Env.StoreFor(id).Stats().Dollars(), manager.DB().Stats()
 		if m.databases[id] == nil {
-			m.databases[id] = &watched{manager: manager, dollars: spent, used: now}
+			m.databases[id] = &watched{manager: manager, dollars: spent, segments: stats.SharedSegments, used: now}
 		}
-		step.Waits = step.Waits.Plus(m.databases[id].sample(now, step.Elapsed, spent))
+		step.Waits = step.Waits.Plus(m.databases[id].sample(now, step.Elapsed, spent, stats.SharedSegments, m.segmentDollars(stats)))
 		m.databases[id].complain(m.cfg.Env.Logger, now)
 		m.noteHotRows(m.databases[id], hotRows[id], now)
 	}
@@ -115,14 +119,22 @@ func (m *Monitor) sample(hotRows map[base.DatabaseID][]HotRow) {
 	m.timeline = m.timeline.then(step, NodeSteps)
 }
 
+// segmentDollars returns the price of a segment of the log that a database is writing to.
+func (m *Monitor) segmentDollars(stats db.Stats) float64 {
+	if stores, _ := m.cfg.Env.LogStores.Wanted(); stats.QuickLog && len(stores) > 0 {
+		return logstore.SegmentDollars(len(stores))
+	}
+	return objstore.CreateDollars(1)
+}
+
 // sample returns the waits since the last.
-func (w *watched) sample(now time.Time, elapsed time.Duration, dollars float64) txn.Waits {
+func (w *watched) sample(now time.Time, elapsed time.Duration, dollars, segments, segmentDollars float64) txn.Waits {
 	waits, begun := w.manager.Waits(), w.manager.Stats().Begun
-	step := Activity{Elapsed: elapsed, Waits: waits.Since(w.waits), Dollars: dollars - w.dollars}
+	step := Activity{Elapsed: elapsed, Waits: waits.Since(w.waits), Dollars: dollars - w.dollars + (segments-w.segments)*segmentDollars}
 	if begun != w.begun {
 		w.used = now
 	}
-	w.waits, w.dollars, w.begun = waits, dollars, begun
+	w.waits, w.dollars, w.segments, w.begun = waits, dollars, segments, begun
 	w.timeline = w.timeline.then(step, databaseSteps)
 	return step.Waits
 }

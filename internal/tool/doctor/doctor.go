@@ -108,7 +108,7 @@ func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 		if err != nil {
 			return report, err
 		}
-		report.QuickPredictions = predictAll(logModel{cfg.Pace, quickSegment(stores), quickDollars(len(stores))})
+		report.QuickPredictions = predictAll(logModel{cfg.Pace.InLogStores(), quickSegment(stores), logstore.SegmentDollars(len(stores))})
 	}
 	report.Predictions = predictAll(inMainStore(cfg.Pace, e.creates))
 	return report, nil

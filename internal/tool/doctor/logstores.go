@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
@@ -79,12 +78,5 @@ func quickSegment(stores []*examination) func(*rand.Rand) time.Duration {
 		}
 		slices.Sort(proofs)
 		return min(all, proofs[len(proofs)/2])
-	}
-}
-
-// quickDollars is the price of so many segments in some log stores, with the reads of markers that they bring.
-func quickDollars(stores int) func(segments int64) float64 {
-	return func(segments int64) float64 {
-		return logstore.Dollars(objstore.Stats{Creates: segments * int64(stores), Gets: segments * int64(stores-1)})
 	}
 }

@@ -24,15 +24,12 @@ type Prediction struct {
 type logModel struct {
 	pace    wal.Pace
 	segment func(*rand.Rand) time.Duration // draws how long one takes to be won
-	dollars func(segments int64) float64
+	dollars float64                        // for one
 }
 
 // inMainStore gives each segment one of the measured times.
 func inMainStore(pace wal.Pace, creates []time.Duration) logModel {
-	return logModel{pace,
-		func(random *rand.Rand) time.Duration { return pick(random, creates) },
-		func(segments int64) float64 { return objstore.Stats{Creates: segments}.Dollars() },
-	}
+	return logModel{pace, func(random *rand.Rand) time.Duration { return pick(random, creates) }, objstore.CreateDollars(1)}
 }
 
 func pick(random *rand.Rand, times []time.Duration) time.Duration {
@@ -70,6 +67,6 @@ func predict(log logModel, rate float64) Prediction {
 	return Prediction{
 		CommitsPerSecond: rate, P50Millis: quantileMillis(waits, 0.5), P99Millis: quantileMillis(waits, 0.99),
 		RequestsPerSecond: math.Round(10*requests) / 10,
-		DollarsPerMonth:   math.Round(log.dollars(int64(requests * objstore.BillingMonth.Seconds()))),
+		DollarsPerMonth:   math.Round(log.dollars * requests * objstore.BillingMonth.Seconds()),
 	}
 }
