@@ -16,6 +16,7 @@ func BenchmarkEval(b *testing.B) {
 	build := &Builder{Ctx: ctx}
 	id, price := &Column{ID: 1, Name: "id", T: types.Int64}, &Column{ID: 2, Name: "price", T: decimalType(10, 2, false)}
 	name, made := &Column{ID: 3, Name: "name", T: stringType(sql.Collation_utf8mb4_general_ci, 40)}, &Column{ID: 4, Name: "made", T: momentType(0)}
+	usual := &Column{ID: 3, Name: "usual", T: stringType(sql.Collation_utf8mb4_0900_ai_ci, 40)}
 	row := []value.Value{value.Null, value.Int(1234), number("1234.56").Value, value.Text("special requests of the customer"), value.Time(time.Date(2024, 2, 29, 1, 2, 3, 0, time.UTC))}
 	for _, e := range []Expr{
 		must(build.Compare(Equal, id, number("7"))),
@@ -30,6 +31,14 @@ func BenchmarkEval(b *testing.B) {
 		build.Cast(number("1.5"), price.T, "c"),
 		must(build.Call("concat", name, id)),
 		must(build.Call("year", made)),
+		must(build.Call("date_format", made, text("%Y-%m"))),
+		must(build.Call("left", name, number("12"))),
+		must(build.Call("regexp_like", name, text("custard [a-m]+"))),
+		must(build.Compare(Equal, usual, text("Special offer"))),
+		must(build.In(usual, []Expr{text("MAIL"), text("SHIP")})),
+		must(build.Between(price, number("5"), number("7000"))),
+		build.Arithmetic(Divide, price, id),
+		must(build.Case(nil, []Expr{must(build.Compare(Less, id, number("7")))}, []Expr{price, number("0")})),
 	} {
 		b.Run(e.String(), func(b *testing.B) {
 			env := &Env{Ctx: ctx, Columns: row}

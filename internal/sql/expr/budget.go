@@ -55,10 +55,7 @@ func (env *Env) afford(bytes int64) error {
 
 // keep counts a value as waiting, and returns what to subtract from waitingBytes once it is dropped.
 func (env *Env) keep(v value.Value) (bytes int64, err error) {
-	if form := v.Form(); form == value.FormBytes || form == value.FormDocument {
-		bytes = ValueBytes(v)
-	}
-	if bytes < smallBytes {
+	if bytes = ValueBytes(v); bytes < smallBytes {
 		return 0, nil
 	} else if err := env.afford(bytes); err != nil {
 		return 0, err

@@ -16,11 +16,12 @@ import (
 
 // call applies a function to the values of its arguments.
 type call struct {
-	f       *Function
-	args    []Expr
-	letters string // of Function.Operands, one for each argument
-	t       sql.Type
-	null    bool
+	f        *Function
+	args     []Expr
+	letters  string // of Function.Operands, one for each argument
+	t        sql.Type
+	null     bool
+	foldable bool // its value follows from literals and parameters alone
 
 	collation sql.CollationID // that the arguments marked S have in common
 	level     coercibility
@@ -52,6 +53,13 @@ func (c *call) name() string {
 var spareArguments = sync.Pool{New: func() any { return new(Arguments) }}
 
 func (c *call) Eval(env *Env) (value.Value, error) {
+	if c.foldable && env.Examined > 1 && env.Rules == QueryRules && env.AsIn == nil {
+		return c.evalFolded(env)
+	}
+	return c.compute(env)
+}
+
+func (c *call) compute(env *Env) (value.Value, error) {
 	a := spareArguments.Get().(*Arguments)
 	a.Env, a.call = env, c
 	result := a.run()
@@ -111,6 +119,7 @@ func (c *call) WithChildren(children []Expr) Expr {
 	other := *c
 	other.args = children
 	other.null = c.f.Traits&MayBeNull != 0 || c.f.Traits&TakesNull == 0 && anyNullable(children)
+	other.foldable = c.f.Traits&(Varies|ReadsSession|ActsAsSession) == 0 && allFoldable(children...)
 	return &other
 }
 

@@ -98,7 +98,7 @@ func (c *Comparison) Eval(env *Env) (value.Value, error) {
 
 // evalBeside evaluates e while another value waits for it.
 func evalBeside(env *Env, e Expr, waiting value.Value) (value.Value, error) {
-	if waiting.Form() < value.FormBytes {
+	if form := waiting.Form(); form < value.FormBytes || form == value.FormBytes && len(waiting.Bytes()) < smallBytes-cellBytes {
 		return e.Eval(env)
 	}
 	bytes, err := env.keep(waiting)

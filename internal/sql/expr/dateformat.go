@@ -17,7 +17,7 @@ import (
 
 // These are the specifiers of DATE_FORMAT that Go has a layout for, and those that stand for several.
 var (
-	layouts   = [256]string{'a': "Mon", 'b': "Jan", 'c': "1", 'd': "02", 'e': "2", 'j': "002", 'M': "January", 'm': "01", 'W': "Monday", 'Y': "2006", 'y': "06"}
+	layouts   = [256]string{'a': "Mon", 'b': "Jan", 'c': "1", 'e': "2", 'j': "002", 'M': "January", 'W': "Monday", 'Y': "2006", 'y': "06"}
 	shorthand = strings.NewReplacer("%%", "%%", "%T", "%H:%i:%s", "%r", "%h:%i:%s %p")
 	weekModes = map[byte]int{'U': 0, 'u': 1, 'V': 2, 'X': 2, 'v': 3, 'x': 3}
 )
@@ -69,6 +69,7 @@ func formatMoment(layout string, dateField func(specifier byte) string, clock ti
 		layout = shorthand.Replace(layout)
 	}
 	var text strings.Builder
+	text.Grow(len(layout) + 8)
 	for i := 0; i < len(layout); i++ {
 		if layout[i] != '%' || i == len(layout)-1 {
 			text.WriteByte(layout[i])
@@ -90,6 +91,12 @@ func dateField(specifier byte, t time.Time) string {
 	switch {
 	case t.Equal(types.ZeroTime):
 		return map[byte]string{'c': "0", 'D': "0th", 'd': "00", 'e': "0", 'm': "00", 'Y': "0000", 'y': "00"}[specifier]
+	case specifier == 'Y' && t.Year() >= 1000:
+		return strconv.Itoa(t.Year())
+	case specifier == 'm':
+		return twoDigits(int(t.Month()))
+	case specifier == 'd':
+		return twoDigits(t.Day())
 	case layouts[specifier] != "":
 		return t.Format(layouts[specifier])
 	case specifier == 'w':
@@ -103,25 +110,33 @@ func dateField(specifier byte, t time.Time) string {
 		return fmt.Sprintf("%04d", year)
 	}
 	_, week := weekOf(t, weekModes[specifier])
-	return fmt.Sprintf("%02d", week)
+	return twoDigits(week)
+}
+
+// twoDigits spells a number that is not negative with at least two digits. Below 100 it allocates nothing.
+func twoDigits(n int) string {
+	if n < 10 {
+		return "00010203040506070809"[2*n:][:2]
+	}
+	return strconv.Itoa(n)
 }
 
 func clockField(specifier byte, clock time.Duration) string {
 	switch hours := int(clock / time.Hour); specifier {
 	case 'H':
-		return fmt.Sprintf("%02d", hours)
+		return twoDigits(hours)
 	case 'k':
 		return strconv.Itoa(hours)
 	case 'h', 'I':
-		return fmt.Sprintf("%02d", (hours+11)%12+1)
+		return twoDigits((hours+11)%12 + 1)
 	case 'l':
 		return strconv.Itoa((hours+11)%12 + 1)
 	case 'p':
 		return []string{"AM", "PM"}[hours/12%2]
 	case 'i':
-		return fmt.Sprintf("%02d", spanParts["minute"](clock))
+		return twoDigits(int(spanParts["minute"](clock)))
 	case 'S', 's':
-		return fmt.Sprintf("%02d", spanParts["second"](clock))
+		return twoDigits(int(spanParts["second"](clock)))
 	case 'f':
 		return fmt.Sprintf("%06d", spanParts["microsecond"](clock))
 	}

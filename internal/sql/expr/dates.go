@@ -151,7 +151,9 @@ func datePart(names string, inZeroDate bool) *Function {
 	part := dateParts[strings.Fields(names)[0]]
 	ofOthers := ofDate(func(t time.Time) value.Value { return value.Int(int64(part(t))) })
 	return &Function{names, "d", toInt64, MayBeNull, nil, func(a *Arguments) value.Value {
-		if r := a.at(0).moment(a.Env); inZeroDate && r.ok && isZeroDate(r.Time) {
+		if v := a.values[0]; v.Form() == value.FormDatetime && !v.IsPartialDate() {
+			return value.Int(int64(part(v.Time())))
+		} else if r := a.at(0).moment(a.Env); inZeroDate && r.ok && isZeroDate(r.Time) {
 			if _, permitted := a.anyDate(0); permitted {
 				return value.Int(0)
 			}

@@ -78,23 +78,11 @@ type Env struct {
 	// FoundRows is the count of the rows that the outermost LIMIT has seen, and Examined that of the rows which scans have yielded.
 	FoundRows, Examined int64
 
-	state        map[any]any
+	state        states
+	warnings     int         // counts even those that are not given
 	waitingBytes int64       // of the large values that enclosing expressions hold
 	quiet        bool        // nothing warns
 	badValue     error       // see StrictError
 	doubt        value.Value // see EvalOrDoubt
 	refusal      error       // see refuseIfKept and encodeWhole
-}
-
-// State returns what a node keeps during one execution. It is zero at first.
-func State[T any](env *Env, node any) *T {
-	if kept, ok := env.state[node]; ok {
-		return kept.(*T)
-	}
-	if env.state == nil {
-		env.state = map[any]any{}
-	}
-	fresh := new(T)
-	env.state[node] = fresh
-	return fresh
 }

@@ -57,7 +57,7 @@ func search(a *Arguments) value.Value {
 			return value.Null
 		}
 	}
-	root, all, m := &document.Place{Value: a.document(0)}, a.wantsAll(), matcher{a.call.collation, `\`}
+	root, all, m := &document.Place{Value: a.document(0)}, a.wantsAll(), newMatcher(a.call.collation, `\`)
 	if len(a.values) > escape && !a.values[escape].IsNull() && a.Text(escape) != "" {
 		if m.escape = a.Text(escape); utf8.RuneCountInString(m.escape) > 1 {
 			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to ESCAPE"))

@@ -29,7 +29,7 @@ func (b *Builder) Like(operand, pattern, escape Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := matcher{collation, `\`}
+	m := newMatcher(collation, `\`)
 	if escape != nil && kindOf(escape.Type()) != kindNull {
 		x, ok := b.fold(escape)
 		if !ok || utf8.RuneCountInString(x.text()) > 1 {
@@ -76,7 +76,7 @@ func (l *Like) Bounds() (low, high Expr, ok bool) {
 	if _, isColumn := l.Operand.(*Column); !isColumn {
 		return nil, nil, false
 	}
-	if whole := stringOrderOf(l.matcher.collation).whole; whole != nil && whole.Contracts() {
+	if whole := l.matcher.order.whole; whole != nil && whole.Contracts() {
 		return nil, nil, false // in Czech, 'ch' is like 'c%' and comes after 'h'
 	}
 	if literal, isLiteral := l.Pattern.(*Literal); isLiteral {
@@ -94,10 +94,10 @@ func (l *Like) Bounds() (low, high Expr, ok bool) {
 }
 
 // bound returns a string below or above all those of at most width characters that match.
-func (m matcher) bound(pattern string, direction, width int) string {
+func (m *matcher) bound(pattern string, direction, width int) string {
 	prefix, whole := m.prefix(pattern)
 	// Where trailing spaces do not count, 'b\t' is like 'b%' but below 'b'.
-	if whole || direction < 0 && !stringOrderOf(m.collation).pads {
+	if whole || direction < 0 && !m.order.pads {
 		return m.join(prefix)
 	}
 	for n := len(prefix); n > 0; n-- {
@@ -110,7 +110,7 @@ func (m matcher) bound(pattern string, direction, width int) string {
 	return m.join(prefix) + strings.Repeat(m.join([]rune{m.extreme(direction)}), width+1)
 }
 
-func (m matcher) join(characters []rune) string {
+func (m *matcher) join(characters []rune) string {
 	if m.collation != sql.Collation_binary {
 		return string(characters)
 	}
@@ -122,11 +122,11 @@ func (m matcher) join(characters []rune) string {
 }
 
 // neighbour returns a character that sorts a little before or after r, if it finds one.
-func (m matcher) neighbour(r rune, direction int) (nearest rune, ok bool) {
+func (m *matcher) neighbour(r rune, direction int) (nearest rune, ok bool) {
 	if m.collation == sql.Collation_binary {
 		return r + 1, r < math.MaxUint8
 	}
-	order := stringOrderOf(m.collation)
+	order := m.order
 	own, least := int64(order.weigh(r)), int64(math.MaxInt64)
 	try := func(c rune) {
 		distance := (int64(order.weigh(c)) - own) * int64(direction)
@@ -147,16 +147,16 @@ func (m matcher) neighbour(r rune, direction int) (nearest rune, ok bool) {
 var extremes sync.Map // by collation and direction
 
 // extreme returns the character that sorts first or last.
-func (m matcher) extreme(direction int) rune {
+func (m *matcher) extreme(direction int) rune {
 	key := [2]int{int(m.collation), direction}
 	if m.collation == sql.Collation_binary {
 		return math.MaxUint8
-	} else if whole := stringOrderOf(m.collation).whole; whole != nil {
+	} else if whole := m.order.whole; whole != nil {
 		return whole.Extreme(direction)
 	} else if known, ok := extremes.Load(key); ok {
 		return known.(rune)
 	}
-	weigh := stringOrderOf(m.collation).weigh
+	weigh := m.order.weigh
 	best, weight := rune(0), weigh(0)
 	for c := range rune(unicode.MaxRune + 1) {
 		if w := weigh(c); cmp.Compare(w, weight) == direction && utf8.ValidRune(c) {
@@ -171,11 +171,16 @@ func (m matcher) extreme(direction int) rune {
 type matcher struct {
 	collation sql.CollationID
 	escape    string
+	order     *stringOrder // of the collation
+}
+
+func newMatcher(collation sql.CollationID, escape string) matcher {
+	return matcher{collation, escape, stringOrderOf(collation)}
 }
 
 // cut splits s after its first character.
-func (m matcher) cut(s string) (first rune, rest string) {
-	if m.collation == sql.Collation_binary {
+func (m *matcher) cut(s string) (first rune, rest string) {
+	if s[0] < utf8.RuneSelf || m.collation == sql.Collation_binary {
 		return rune(s[0]), s[1:]
 	}
 	first, size := utf8.DecodeRuneInString(s)
@@ -188,7 +193,7 @@ const (
 )
 
 // step is cut for a pattern. An escape at its end stands for itself.
-func (m matcher) step(pattern string) (first rune, rest string) {
+func (m *matcher) step(pattern string) (first rune, rest string) {
 	if n := len(m.escape); n > 0 && pattern[0] == m.escape[0] && strings.HasPrefix(pattern, m.escape) {
 		if len(pattern) == n {
 			n = 0
@@ -204,11 +209,20 @@ func (m matcher) step(pattern string) (first rune, rest string) {
 	return first, rest
 }
 
+// firstSteps returns the first two of a pattern that is not empty. If it has only one, the second is anyMany.
+func (m *matcher) firstSteps(pattern string) (first, second rune) {
+	if first, pattern = m.step(pattern); pattern == "" {
+		return first, anyMany
+	}
+	second, _ = m.step(pattern)
+	return first, second
+}
+
 // match goes back only to the latest %: whatever an earlier one could take, so can that.
-func (m matcher) match(env *Env, text, pattern string) (bool, error) {
-	ctx, order := env.Ctx, stringOrderOf(m.collation).in(env)
+func (m *matcher) match(env *Env, text, pattern string) (bool, error) {
+	ctx, order := env.Ctx, m.order.in(env)
 	var retryText, retryPattern string
-	var retryFirst rune // of retryPattern
+	var retryFirst, retrySecond rune // the first steps of retryPattern
 	for steps := 1; text != ""; steps++ {
 		if steps%4096 == 0 && ctx.Err() != nil {
 			return false, ctx.Err()
@@ -219,8 +233,8 @@ func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 				if restOfPattern == "" {
 					return true, nil
 				}
-				retryFirst, _ = m.step(restOfPattern)
-				text = order.skipUnlike(text, retryFirst)
+				retryFirst, retrySecond = m.firstSteps(restOfPattern)
+				text = order.skipUnlike(text, retryFirst, retrySecond)
 				pattern, retryText, retryPattern = restOfPattern, text, restOfPattern
 				continue
 			}
@@ -233,7 +247,7 @@ func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 			return false, nil
 		}
 		_, retryText = m.cut(retryText)
-		retryText = order.skipUnlike(retryText, retryFirst)
+		retryText = order.skipUnlike(retryText, retryFirst, retrySecond)
 		text, pattern = retryText, retryPattern
 	}
 	return pattern == "" || m.escape != "%" && strings.TrimLeft(pattern, "%") == "", nil
@@ -242,18 +256,23 @@ func (m matcher) match(env *Env, text, pattern string) (bool, error) {
 // matches is alike, as LIKE has it. There a character that the collation's table of weights lacks matches only itself.
 // No table has the ideographs, and that of utf8mb4_unicode_ci has nothing above U+FFFF, so that = takes any emoji for any other.
 func (o *stringOrder) matches(a, b rune) bool {
+	if a|b < utf8.RuneSelf && o.ascii[a] != o.ascii[b] {
+		return false
+	}
 	unlisted := func(c rune) bool { return c > 0xFFFF && o.lumps || unicode.Is(unicode.Unified_Ideograph, c) }
 	return a == b || o.alike(a, b) && (o.whole == nil || !unlisted(a) && !unlisted(b))
 }
 
-// skipUnlike drops the ASCII characters at the start of a text that cannot match a step of a pattern.
-func (o *stringOrder) skipUnlike(text string, wanted rune) string {
-	if wanted < 0 || text == "" || text[0] >= utf8.RuneSelf {
+// skipUnlike drops the ASCII characters at the start of a text where the first two steps of a pattern cannot match.
+func (o *stringOrder) skipUnlike(text string, first, second rune) string {
+	if first < 0 || text == "" || text[0] >= utf8.RuneSelf {
 		return text
 	}
-	weight := o.weigh(wanted)
+	weight, nextWeight := o.weigh(first), o.weigh(max(second, 0))
 	for i := range len(text) {
-		if c := text[i]; c >= utf8.RuneSelf || o.ascii[c] == weight {
+		if c := text[i]; c >= utf8.RuneSelf {
+			return text[i:]
+		} else if o.ascii[c] == weight && (second < 0 || i+1 == len(text) || text[i+1] >= utf8.RuneSelf || o.ascii[text[i+1]] == nextWeight) {
 			return text[i:]
 		}
 	}
@@ -261,7 +280,7 @@ func (o *stringOrder) skipUnlike(text string, wanted rune) string {
 }
 
 // prefix returns the first characters of every match, and whether it has no others.
-func (m matcher) prefix(pattern string) (prefix []rune, whole bool) {
+func (m *matcher) prefix(pattern string) (prefix []rune, whole bool) {
 	const enough = 256
 	for pattern != "" && len(prefix) < enough {
 		r, rest := m.step(pattern)

@@ -38,7 +38,7 @@ func Loosened(condition Expr) Expr {
 
 	switch c := condition.(type) {
 	case *Like:
-		return &Like{column, asText(c.Pattern, unchanged), matcher{own, c.matcher.escape}}
+		return &Like{column, asText(c.Pattern, unchanged), newMatcher(own, c.matcher.escape)}
 	case *InList:
 		if !seesSpaces {
 			list := make([]Expr, len(c.List))

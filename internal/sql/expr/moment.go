@@ -103,7 +103,7 @@ func (env *Env) refusesPartialDate() bool {
 	return sql.LoadSqlMode(env.Ctx).ModeEnabled(sql.NoZeroInDate)
 }
 
-func isZeroDate(t time.Time) bool { return t.Year() < 0 && partial.Rank(t) == 0 }
+func isZeroDate(t time.Time) bool { return t.Unix() < startOfYear0 && partial.Rank(t) == 0 }
 
 func clockOf(t time.Time) time.Duration {
 	if partial.Rank(t) > 0 {
@@ -212,14 +212,28 @@ func parseMoment(text string, z *zone.Zone) reading {
 
 // parseUsualMoment spares the spellings that drivers send a regular expression.
 func parseUsualMoment(text string) (_ reading, ok bool) {
-	layout := time.DateTime
-	if len(text) == len(time.DateOnly) {
-		layout = time.DateOnly
-	} else if len(text) < len(layout) || len(text) > len(layout)+len(".000000") || strings.Contains(text, ",") {
+	const longest = "0000-00-00 00:00:00.000000"
+	if len(text) != len(time.DateOnly) && (len(text) < len(time.DateTime) || len(text) == len(time.DateTime+".") || len(text) > len(longest)) {
 		return reading{}, false
 	}
-	t, err := time.Parse(layout, text)
-	return reading{Time: t, ok: true, timed: layout == time.DateTime}, err == nil
+	var parts [7]int
+	part := 0
+	for i := range len(longest) {
+		c := longest[i] // what the text lacks is 0
+		if i < len(text) {
+			c = text[i]
+		}
+		switch {
+		case longest[i] != '0' && c == longest[i]:
+			part++
+		case longest[i] == '0' && c-'0' <= 9:
+			parts[part] = 10*parts[part] + int(c-'0')
+		default:
+			return reading{}, false
+		}
+	}
+	t, ok := civil(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5])
+	return reading{Time: t.Add(time.Duration(parts[6]) * time.Microsecond), ok: true, timed: len(text) > len(time.DateOnly)}, ok
 }
 
 // refuseIfKept fails the call that is being evaluated if MySQL, in the session's sql_mode, would take
@@ -441,7 +455,11 @@ func fullYear(twoDigits int) int { return 1970 + (twoDigits+30)%100 }
 // civil returns false where time.Date would carry over.
 func civil(year, month, date, hour, minute, second int) (time.Time, bool) {
 	t := time.Date(year, time.Month(month), date, hour, minute, second, 0, time.UTC)
-	return t, t.Month() == time.Month(month) && t.Day() == date && hour < 24 && minute < 60 && second < 60 && inRange(t)
+	y, m, d := t.Date()
+	return t, m == time.Month(month) && d == date && hour < 24 && minute < 60 && second < 60 && 0 <= y && y <= 9999
 }
 
-func inRange(t time.Time) bool { return t.Year() >= 0 && t.Year() <= 9999 }
+func inRange(t time.Time) bool { return startOfYear0 <= t.Unix() && t.Unix() < startOfYear10000 }
+
+// These are in seconds since 1970.
+const startOfYear0, startOfYear10000 = -daysBefore1970 * 86400, 253402300800

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -41,8 +42,9 @@ func isLeaf(e Expr) bool {
 }
 
 type remembered struct {
-	v     value.Value
-	known bool
+	v       value.Value
+	known   bool
+	refused bool // see evalFolded
 }
 
 func (o *once) Eval(env *Env) (value.Value, error) {
@@ -55,7 +57,7 @@ func (o *once) Eval(env *Env) (value.Value, error) {
 		if err != nil {
 			return value.Null, err
 		}
-		*kept = remembered{v, true}
+		*kept = remembered{v: v, known: true}
 	}
 	return kept.v, nil
 }
@@ -71,6 +73,40 @@ func (o *once) WithChildren(children []Expr) Expr {
 		return steady(children[0])
 	}
 	return Once(children[0])
+}
+
+// allFoldable reports whether each expression follows from literals and parameters alone. It does not look into a call, which knows.
+func allFoldable(all ...Expr) bool {
+	return !slices.ContainsFunc(all, func(e Expr) bool {
+		switch e := e.(type) {
+		case *Literal, *Param:
+			return false
+		case *call:
+			return !e.foldable
+		case *arithmetic:
+			return !allFoldable(e.left, e.right)
+		}
+		return true
+	})
+}
+
+// evalFolded computes a call of constants, such as TO_VECTOR(?), just once for all the rows of a scan. Unlike once, it changes
+// neither the plan nor what the client sees: a call that warns is computed for each row. So is one whose value is large.
+func (c *call) evalFolded(env *Env) (value.Value, error) {
+	const mostBytes = 128 << 10
+	kept := State[remembered](env, &c.foldable)
+	if kept.known {
+		return kept.v, nil
+	} else if kept.refused {
+		return c.compute(env)
+	}
+	warnings := func() int { return env.warnings + WarningsGiven(env.Ctx.Session) }
+	before := warnings()
+	v, err := c.compute(env)
+	if kept.refused = err != nil || warnings() != before || ValueBytes(v) > mostBytes; !kept.refused {
+		kept.v, kept.known = v, true
+	}
+	return v, err
 }
 
 // shared evaluates an operand that its body mentions several times, as CASE x WHEN does. To

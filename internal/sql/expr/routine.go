@@ -78,6 +78,6 @@ func (env *Env) IsQuiet() bool { return env.quiet }
 
 // Reset readies an Env for another execution. It keeps only the Params, whose values may change.
 func (env *Env) Reset(ctx *sql.Context) {
-	clear(env.state)
+	env.state.reset()
 	*env = Env{Ctx: ctx, Params: env.Params, state: env.state}
 }

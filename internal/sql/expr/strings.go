@@ -248,7 +248,7 @@ func elt(a *Arguments) value.Value {
 }
 
 func joinTexts(a *Arguments, first int, separator string) string {
-	var texts []string
+	texts := make([]string, 0, 8)
 	for i := first; i < len(a.values); i++ {
 		if !a.values[i].IsNull() {
 			texts = append(texts, a.Text(i))

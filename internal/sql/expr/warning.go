@@ -60,6 +60,7 @@ func (env *Env) warn(number int, format string, args ...any) {
 	if env == nil || number == sqlerr.DivisionByZero.Number && !sql.LoadSqlMode(env.Ctx).ModeEnabled(sql.ErrorForDivisionByZero) {
 		return
 	}
+	env.warnings++
 	i := slices.IndexFunc(strictCodes, func(code sqlerr.Code) bool { return code.Number == number })
 	if i >= 0 && env.Doubting && sql.LoadSqlMode(env.Ctx).Strict() {
 		if env.doubt.IsNull() {

@@ -1,6 +1,7 @@
 package sortkey
 
 import (
+	"cmp"
 	"slices"
 	"unicode/utf8"
 
@@ -10,8 +11,9 @@ import (
 // asciiUnits has what each ASCII character adds to a key. That is well defined only in a collation
 // of one level that neither pads nor contracts such characters, as the default one is.
 type asciiUnits [utf8.RuneSelf]struct {
-	bytes [maxASCIIUnitBytes]byte
-	size  uint8
+	bytes  [maxASCIIUnitBytes]byte
+	size   uint8
+	weight uint16 // 0 for a character that the collation ignores
 }
 
 const maxASCIIUnitBytes = 2
@@ -19,7 +21,11 @@ const maxASCIIUnitBytes = 2
 func (c *Collation) tabulateASCII() *asciiUnits {
 	var table asciiUnits
 	for i := range table {
-		unit := c.appendUnits(nil, c.weigh(string(rune(i))))
+		w := c.weigh(string(rune(i)))
+		if w != "" {
+			table[i].weight = w.at(0)
+		}
+		unit := c.appendUnits(nil, w)
 		table[i].size = uint8(copy(table[i].bytes[:len(unit)], unit))
 	}
 	return &table
@@ -49,4 +55,20 @@ func (t *asciiUnits) appendKey(dst []byte, s string) (_ []byte, isASCII bool) {
 		end += int(unit.size)
 	}
 	return append(room[:end], keypart.EndOfList), true
+}
+
+// compare orders two strings, unless it comes to a character that is ignored or is not ASCII before it can tell.
+func (t *asciiUnits) compare(a, b string) (order int, ok bool) {
+	for i := range min(len(a), len(b)) {
+		x, y := a[i], b[i]
+		if x|y >= utf8.RuneSelf {
+			return 0, false
+		} else if x != y && t[x].weight != t[y].weight {
+			return cmp.Compare(t[x].weight, t[y].weight), t[x].weight != 0 && t[y].weight != 0
+		}
+	}
+	if rest := a[min(len(a), len(b)):] + b[min(len(a), len(b)):]; rest != "" { // one of the two is empty, so nothing is copied
+		return cmp.Compare(len(a), len(b)), rest[0] < utf8.RuneSelf && t[rest[0]].weight != 0
+	}
+	return 0, true
 }

@@ -25,3 +25,24 @@ func TestTheTableForASCIIGivesTheLibrarysKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTableForASCIIGivesTheLibrarysOrder(t *testing.T) {
+	c := newCollation(sql.Collation_utf8mb4_0900_ai_ci.Collation())
+	var texts []string
+	for a := range byte(130) {
+		for _, rest := range []string{"", "a", "B", "\x00", "\x01z", "·", "\u0301", "\u0338"} {
+			texts = append(texts, string([]byte{a})+rest, "L"+string([]byte{a})+rest)
+		}
+	}
+	keys := make([][]byte, len(texts))
+	for i, s := range texts {
+		keys[i] = c.appendKey(nil, c.weigh(s))
+	}
+	for i, a := range texts {
+		for j, b := range texts {
+			if got, ok := c.ascii.compare(a, b); ok && got != bytes.Compare(keys[i], keys[j]) {
+				t.Fatalf("%q and %q compare as %d, but have the keys %x and %x", a, b, got, keys[i], keys[j])
+			}
+		}
+	}
+}

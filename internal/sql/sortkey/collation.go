@@ -144,6 +144,11 @@ func (c *Collation) trim(w weights) weights {
 
 // Compare orders two strings as their keys would.
 func (c *Collation) Compare(a, b string) int {
+	if c.ascii != nil {
+		if order, ok := c.ascii.compare(a, b); ok {
+			return order
+		}
+	}
 	if c.unicode != nil {
 		// Padding matters only if the weights of one string begin with all those of the other.
 		x, y := valid(a), valid(b)
