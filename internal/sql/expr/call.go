@@ -52,15 +52,39 @@ func (c *call) name() string {
 
 var spareArguments = sync.Pool{New: func() any { return new(Arguments) }}
 
+func (env *Env) takeArguments() *Arguments {
+	a := env.spare
+	if a == nil {
+		return spareArguments.Get().(*Arguments)
+	}
+	env.spare = a.next
+	return a
+}
+
+// release keeps the Arguments for the next row during a scan, which is quicker than the pool.
+func (env *Env) release(a *Arguments) {
+	clear(a.values)
+	a.values, a.keptBytes, a.err = a.values[:0], 0, nil
+	if env.isScanning() {
+		a.next, env.spare = env.spare, a
+	} else {
+		a.Env, a.call, a.next = nil, nil, nil
+		spareArguments.Put(a)
+	}
+}
+
+// isScanning reports whether the statement has read several rows, and so is likely to evaluate an expression again.
+func (env *Env) isScanning() bool { return env.Examined > 1 }
+
 func (c *call) Eval(env *Env) (value.Value, error) {
-	if c.foldable && env.Examined > 1 && env.Rules == QueryRules && env.AsIn == nil {
+	if c.foldable && env.isScanning() && env.Rules == QueryRules && env.AsIn == nil {
 		return c.evalFolded(env)
 	}
 	return c.compute(env)
 }
 
 func (c *call) compute(env *Env) (value.Value, error) {
-	a := spareArguments.Get().(*Arguments)
+	a := env.takeArguments()
 	a.Env, a.call = env, c
 	result := a.run()
 	err := a.err
@@ -68,9 +92,7 @@ func (c *call) compute(env *Env) (value.Value, error) {
 		err = env.takeRefusal()
 	}
 	env.waitingBytes -= a.keptBytes
-	clear(a.values)
-	*a = Arguments{values: a.values[:0]}
-	spareArguments.Put(a)
+	env.release(a)
 	if err != nil {
 		return value.Null, err
 	}
@@ -84,7 +106,7 @@ func (a *Arguments) run() value.Value {
 	}
 	for _, e := range a.call.args[len(a.values):] {
 		v, err := e.Eval(a.Env)
-		if err == nil && v.Form() < value.FormBytes && !v.IsNull() { // as most are
+		if err == nil && isReady(v, e) {
 			a.values = append(a.values, v)
 			continue
 		}
@@ -107,6 +129,14 @@ func (a *Arguments) run() value.Value {
 		return value.Null
 	}
 	return f.Eval(a)
+}
+
+// isReady reports whether the value of e is not NULL, and needs to be neither fetched nor counted, as most do not.
+func isReady(v value.Value, e Expr) bool {
+	if v.Form() != value.FormBytes {
+		return v.Form() < value.FormBytes && !v.IsNull()
+	}
+	return len(v.Bytes()) < smallBytes-cellBytes && e.Type().Type() != sqltypes.TypeJSON
 }
 
 func (c *call) Type() sql.Type             { return c.t }
@@ -142,6 +172,7 @@ type Arguments struct {
 	values    []value.Value
 	keptBytes int64
 	err       error
+	next      *Arguments // in Env.spare
 }
 
 // Fail has the call fail, unless err is nil or it has failed already. It returns NULL, for Eval to return.
@@ -185,6 +216,9 @@ func (c *call) readsBytes(i int) bool {
 
 // Text reads an argument as a string. That is its bytes, if the call's strings are binary.
 func (a *Arguments) Text(i int) string {
+	if v := a.values[i]; v.Form() == value.FormBytes && !a.isBinary() {
+		return v.Text()
+	}
 	x := a.at(i)
 	if doc, ok := row.DocumentOf(x.v); ok && !a.reserve(printedBytes(doc, 0, false)) {
 		return ""

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -92,13 +93,29 @@ func (c *Comparison) Eval(env *Env) (value.Value, error) {
 	case left.IsNull() || right.IsNull():
 		return value.Bool(left.IsNull() && right.IsNull()), nil
 	}
-	order, err := c.Order.Compare(env, left, right)
+	order, err := compareIn(env, c.Order, left, right)
 	return value.Bool(c.Op.Holds(order)), err
+}
+
+// compareIn is Compare for the Order of a comparison, which goes by the reading of a TIMESTAMP and not by its instant.
+func compareIn(env *Env, order Order, a, b value.Value) (int, error) {
+	if x, y, ok := value.Words(a, b); ok {
+		return cmp.Compare(x, y), nil
+	}
+	return order.Compare(env, a, b)
 }
 
 // evalBeside evaluates e while another value waits for it.
 func evalBeside(env *Env, e Expr, waiting value.Value) (value.Value, error) {
-	if form := waiting.Form(); form < value.FormBytes || form == value.FormBytes && len(waiting.Bytes()) < smallBytes-cellBytes {
+	switch e := e.(type) { // these allocate nothing
+	case *Param:
+		return env.Params[e.Index], nil
+	case *Literal:
+		return e.Value, nil
+	case *Column:
+		return env.Columns[e.ID], nil
+	}
+	if waiting.Form() < value.FormBytes {
 		return e.Eval(env)
 	}
 	bytes, err := env.keep(waiting)

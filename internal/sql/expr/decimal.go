@@ -51,8 +51,7 @@ func fitDecimal(v value.Value, t sql.DecimalType) (_ value.Value, fits bool) {
 
 // These take integers and decimals.
 
-func compareExact(a, b value.Value) int { return value.Compare(nil, a, b) }
-func signOf(v value.Value) int          { return compareExact(v, value.Int(0)) }
+func signOf(v value.Value) int          { return value.CompareExact(v, value.Int(0)) }
 func negated(v value.Value) value.Value { return value.SubtractDecimal(value.Int(0), v) }
 
 // placesIn returns the digits after the point that a value itself has.

@@ -79,6 +79,7 @@ type Env struct {
 	FoundRows, Examined int64
 
 	state        states
+	spare        *Arguments  // a list
 	warnings     int         // counts even those that are not given
 	waitingBytes int64       // of the large values that enclosing expressions hold
 	quiet        bool        // nothing warns

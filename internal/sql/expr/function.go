@@ -285,7 +285,7 @@ var choiceFunctions = []*Function{
 			return value.Int(-1)
 		}
 		n, i := a.exact(0), 1
-		for i < len(a.values) && (a.values[i].IsNull() || compareExact(a.exact(i), n) <= 0) {
+		for i < len(a.values) && (a.values[i].IsNull() || value.CompareExact(a.exact(i), n) <= 0) {
 			i++
 		}
 		return value.Int(int64(i - 1))

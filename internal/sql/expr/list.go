@@ -129,7 +129,7 @@ func (in *InList) Eval(env *Env) (value.Value, error) {
 			return value.Null, err
 		} else if item.IsNull() {
 			hasNull = true
-		} else if order, err := in.Order.Compare(env, v, item); err != nil || order == 0 {
+		} else if order, err := compareIn(env, in.Order, v, item); err != nil || order == 0 {
 			return value.Bool(true), err
 		}
 	}
@@ -215,7 +215,7 @@ func (b *Between) Eval(env *Env) (value.Value, error) {
 			return value.Null, err
 		} else if bound.IsNull() {
 			result = value.Null
-		} else if order, err := b.Order.Compare(env, v, bound); err != nil || i == 0 && order < 0 || i == 1 && order > 0 {
+		} else if order, err := compareIn(env, b.Order, v, bound); err != nil || i == 0 && order < 0 || i == 1 && order > 0 {
 			return value.Bool(false), err
 		}
 	}

@@ -107,7 +107,7 @@ func findInSet(a *Arguments) value.Value {
 func field(a *Arguments) value.Value {
 	equal := func(i int) bool { return a.Float(0) == a.Float(i) }
 	if every(a.call.args, kind.isExact) {
-		equal = func(i int) bool { return compareExact(a.exact(0), a.exact(i)) == 0 }
+		equal = func(i int) bool { return value.CompareExact(a.exact(0), a.exact(i)) == 0 }
 	} else if !some(a.call.args, kind.isNumber) {
 		equal = func(i int) bool { return a.order().compare(a.Text(0), a.Text(i)) == 0 }
 	}

@@ -20,8 +20,10 @@ var (
 
 // IsTrue reads the value of a condition.
 func IsTrue(v value.Value) bool {
-	n, _ := toInteger(v)
-	return n.abs != 0
+	if v.Form() == value.FormInt {
+		return v.Int() != 0
+	}
+	return v.Form() == value.FormUint && v.Uint() != 0
 }
 
 // IsCondition reports whether e is a truth value by the way in which it is written.

@@ -84,7 +84,7 @@ func (decimalOrder) Compare(env *Env, a, b value.Value) (int, error) {
 	if max(a.Form(), b.Form()) > value.FormDecimal {
 		a, b = bare(a).exact(env), bare(b).exact(env)
 	}
-	return compareExact(a, b), nil
+	return value.CompareExact(a, b), nil
 }
 
 var decimalKeys = &value.Type{Kind: value.KindDecimal}
@@ -228,6 +228,9 @@ func fetchString(env *Env, v value.Value) (string, error) {
 }
 
 func (o *stringOrder) Compare(env *Env, a, b value.Value) (int, error) {
+	if a.Form() == value.FormBytes && b.Form() == value.FormBytes {
+		return o.in(env).compare(a.Text(), b.Text()), nil
+	}
 	x, err := fetchString(env, a)
 	if err != nil {
 		return 0, err
@@ -241,6 +244,9 @@ func (o *stringOrder) compare(x, y string) int {
 		return strings.Compare(x, y)
 	} else if o.whole != nil {
 		return o.whole.Compare(x, y)
+	}
+	for x != "" && y != "" && x[0]|y[0] < utf8.RuneSelf && o.ascii[x[0]] == o.ascii[y[0]] {
+		x, y = x[1:], y[1:]
 	}
 	for x != "" || y != "" {
 		if !o.pads && (x == "" || y == "") {

@@ -57,8 +57,9 @@ func withMatchType(at int, result Result) Result {
 func searching(flagsAt int, eval func(*searcher, *Arguments) value.Value) func(*Arguments) value.Value {
 	return func(a *Arguments) value.Value {
 		s := State[searcher](a.Env, a.call)
-		s.flagsAt = flagsAt
-		s.ignoreCase = strings.HasSuffix(a.call.collation.Name(), "_ci")
+		if s.flagsAt == 0 {
+			s.flagsAt, s.ignoreCase = flagsAt, strings.HasSuffix(a.call.collation.Name(), "_ci")
+		}
 		return eval(s, a)
 	}
 }
@@ -116,7 +117,10 @@ func (s *searcher) begin(a *Arguments, position int) (before, rest string, ok bo
 	if s.flagsAt < len(a.values) {
 		flags = a.Text(s.flagsAt)
 	}
-	length := utf8.RuneCountInString(text)
+	length := 0 // which matters only for a later position
+	if position > 1 {
+		length = utf8.RuneCountInString(text)
+	}
 	switch err := s.compile(a, a.Text(1), flags); {
 	case err != nil:
 		a.Fail(err)

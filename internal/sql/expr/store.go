@@ -257,7 +257,7 @@ func WasRounded(v value.Value, from sql.Type, stored value.Value) bool {
 		v = row.Document(doc)
 	}
 	n, _ := datum{v, from}.storedNumber("decimal")
-	return compareExact(n.exact(nil), stored) != 0
+	return value.CompareExact(n.exact(nil), stored) != 0
 }
 
 // HasMorePlaces reports whether a DECIMAL lacks places for the value of e, which it evaluates again in silence.
@@ -269,7 +269,7 @@ func HasMorePlaces(env *Env, e Expr, than sql.Type) bool {
 		return false
 	}
 	d := datum{v, e.Type()}.exact(nil)
-	return compareExact(value.Rescale(d, scaleOf(than), halfAway), d) != 0
+	return value.CompareExact(value.Rescale(d, scaleOf(than), halfAway), d) != 0
 }
 
 // RoundingNote returns the note that NoteRounding gives.

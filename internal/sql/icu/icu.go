@@ -7,6 +7,7 @@ package icu
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"regexp"
@@ -40,6 +41,7 @@ type Pattern struct {
 	resumed *regexp.Regexp // any one character, and then the pattern as a group; nil until it is needed
 	exact   *machine       // likewise
 	needed  []byte         // ASCII that every match in a plain text has, in lower case
+	lowered []byte         // room for mayMatch
 }
 
 // Compile returns errors that have MySQL's codes.
@@ -108,9 +110,26 @@ type Search struct {
 
 // In begins a search.
 func (p *Pattern) In(text string) Search {
-	t, isASCII := p.traits, utf8.RuneCountInString(text) == len(text)
-	hasOddBreak := strings.Contains(text, "\r") || t.seeksLines && (strings.HasSuffix(text, "\n") || strings.ContainsAny(text, "\v\f\u0085\u2028\u2029"))
-	return Search{p, text, t.expands || t.loopsOnNothing || (t.seeksLines || t.takesCRLF) && hasOddBreak || !isASCII && (t.seeksWords || t.folds && strings.ContainsFunc(text, expands))}
+	t := &p.traits
+	hasOddBreak := (t.seeksLines || t.takesCRLF) && strings.Contains(text, "\r") ||
+		t.seeksLines && (strings.HasSuffix(text, "\n") || strings.ContainsAny(text, "\v\f\u0085\u2028\u2029"))
+	return Search{p, text, t.expands || t.loopsOnNothing || hasOddBreak || !isASCII(text) && (t.seeksWords || t.folds && strings.ContainsFunc(text, expands))}
+}
+
+// eachByte has a 1 in each byte of a word, for going through a text eight bytes at a time.
+const eachByte = 0x0101010101010101
+
+func wordAt(text string, i int) uint64 { return binary.LittleEndian.Uint64([]byte(text[i : i+8])) }
+
+func isASCII(text string) bool {
+	var all uint64
+	for ; len(text) >= 8; text = text[8:] {
+		all |= wordAt(text, 0)
+	}
+	for i := range len(text) {
+		all |= uint64(text[i])
+	}
+	return all&(utf8.RuneSelf*eachByte) == 0
 }
 
 // Matches reports whether there is any match.
@@ -192,16 +211,21 @@ func (t *interruptibleText) ReadRune() (rune, int, error) {
 
 // mayMatch rules out most short texts by a search for bytes. Go's matcher makes one only for a prefix whose case counts.
 func (s Search) mayMatch() bool {
+	const longest = 1024
 	text := s.text
-	var lowered [1024]byte
-	if len(s.needed) == 0 || len(text) > len(lowered) {
+	if len(s.needed) == 0 || len(text) > longest {
 		return true
 	}
-	for i := range len(text) {
-		lowered[i] = text[i] | lowerCaseBit
+	lowered, i := s.lowered[:0], 0
+	for ; i+8 <= len(text); i += 8 {
+		lowered = binary.LittleEndian.AppendUint64(lowered, wordAt(text, i)|lowerCaseBit*eachByte)
 	}
+	for ; i < len(text); i++ {
+		lowered = append(lowered, text[i]|lowerCaseBit)
+	}
+	s.lowered = lowered
 	// Outside ASCII, only the Kelvin sign and the long s are another case of something in it.
-	return bytes.Contains(lowered[:len(text)], s.needed) || strings.Contains(text, "\u212a") || strings.Contains(text, "\u017f")
+	return bytes.Contains(lowered, s.needed) || !isASCII(text) && (strings.Contains(text, "\u212a") || strings.Contains(text, "\u017f"))
 }
 
 // lowerCaseBit makes a letter's two cases alike. That it does so to other pairs only lets more texts reach the matcher.

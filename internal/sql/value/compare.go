@@ -18,16 +18,16 @@ import (
 // integers of either sign and decimals may be mixed. A blob must have been fetched. JSON has no order
 // here: an expression turns a document into the bytes of its key, with package document.
 func Compare(t *Type, a, b Value) int {
-	if a.IsNull() || b.IsNull() {
+	if x, y, ok := Words(a, b); ok {
+		return cmp.Compare(x, y)
+	} else if a.IsNull() || b.IsNull() {
 		return int(Bool(b.IsNull()).Int() - Bool(a.IsNull()).Int())
 	}
 	switch form := a.Form(); {
-	case a.tag() == b.tag() && a.isSigned():
-		return cmp.Compare(int64(a.word), int64(b.word))
 	case form == FormUint && b.Form() == FormUint:
 		return cmp.Compare(a.word, b.word)
 	case form <= FormDecimal:
-		return compareExact(a, b)
+		return CompareExact(a, b)
 	case form != b.Form():
 		panic(wrongForm{b.tag(), a.tag()})
 	case form == FormFloat:
@@ -39,12 +39,6 @@ func Compare(t *Type, a, b Value) int {
 		return weights.Compare(a.Text(), b.Text())
 	}
 	return strings.Compare(a.Text(), b.Text())
-}
-
-// isSigned reports whether the values that have the tag of v are in the order of their words, taken as signed.
-func (v Value) isSigned() bool {
-	const signedForms = 1<<FormInt | 1<<FormDecimal | 1<<FormDatetime | 1<<FormDuration
-	return signedForms>>v.Form()&1 == 1 && v.tag() != wideTag
 }
 
 // weights returns nil if the type's strings are in the order of their bytes.

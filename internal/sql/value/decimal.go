@@ -180,8 +180,8 @@ func FitsPrecision(v Value, precision int) bool {
 	return d.IsZero() || int(d.NumDigits())+max(int(d.Exponent), 0) <= precision
 }
 
-// compareExact orders integers and decimals.
-func compareExact(a, b Value) int {
+// CompareExact orders integers and decimals.
+func CompareExact(a, b Value) int {
 	if x, y, _, ok := aligned(a, b); ok {
 		return cmp.Compare(x, y)
 	}

@@ -35,8 +35,11 @@ func tagOf(f Form, detail int) tag { return tag(f)<<detailBits | tag(detail) }
 // marks has an address for each tag. Its contents are never used.
 var marks [int(forms) << detailBits]byte
 
+// offsetInMarks is beyond marks unless v is a number.
+func (v Value) offsetInMarks() uintptr { return uintptr(v.pointer) - uintptr(unsafe.Pointer(&marks)) }
+
 func (v Value) tag() tag {
-	if offset := uintptr(v.pointer) - uintptr(unsafe.Pointer(&marks)); offset < uintptr(len(marks)) {
+	if offset := v.offsetInMarks(); offset < uintptr(len(marks)) {
 		return tag(offset)
 	}
 	return tag(v.word >> tagShift)
@@ -49,6 +52,22 @@ func (v Value) IsNull() bool { return v.pointer == nil }
 
 // Form says how v is held.
 func (v Value) Form() Form { return Form(v.tag() >> detailBits) }
+
+// signedTags says of each tag whether its values are in the order of their words, taken as signed.
+var signedTags = func() (signed [len(marks)]bool) {
+	for t := range tag(len(marks)) {
+		form := Form(t >> detailBits)
+		signed[t] = (form == FormInt || form == FormDecimal || form == FormDatetime || form == FormDuration) && t != wideTag
+	}
+	return signed
+}()
+
+// Words returns two numbers that compare as a and b do, if those are signed integers, decimals of one scale, dates or times.
+// It is small enough to be inlined, so a loop tries it before Compare.
+func Words(a, b Value) (x, y int64, ok bool) {
+	offset := a.offsetInMarks()
+	return int64(a.word), int64(b.word), a.pointer == b.pointer && offset < uintptr(len(marks)) && signedTags[offset]
+}
 
 func number(t tag, word uint64) Value { return Value{pointer: unsafe.Pointer(&marks[t]), word: word} }
 
