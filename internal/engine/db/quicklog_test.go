@@ -188,6 +188,7 @@ func TestWithTwoLogStoresOutCommitsGoToTheMainStoreAndComeBack(t *testing.T) {
 			node, d := w.open("a", db.Options{})
 			w.commit(d, set("first", ""))
 			time.Sleep(settled)
+			defer time.AfterFunc(time.Minute, d.Abort).Stop() // or commits might wait for ever
 			w.cut("a", 0, 2)
 			if wait := w.load(d, "out", 400, 10*time.Millisecond, "value"); wait > 2*time.Second {
 				t.Errorf("a commit waited for %v", wait)
@@ -367,5 +368,29 @@ func TestLogStoresAreGivenUpAndTakenOnWhileCommitsGoOn(t *testing.T) {
 		}
 		node.crash()
 		w.wantCounts(1200, dbtest.OpenIn(w, w.world.env("b"), w.id, db.Options{}))
+	})
+}
+
+// The owner goes on winning in the two stores that the successor cannot reach, until it is cut off in turn.
+func TestASuccessorWaitsOutALeaseThatWasRenewedWhileItSealed(t *testing.T) {
+	inQuickWorld(t, func(w *quickWorld) {
+		_, old := w.open("a", db.Options{})
+		w.commit(old, set("k", ""))
+		time.Sleep(time.Minute)
+		w.cut("a", 0)
+		w.cut("b", 1, 2)
+		var renewal sync.WaitGroup
+		renewal.Go(func() {
+			time.Sleep(14 * time.Second) // by when the first store is sealed
+			w.commit(old, set("late", ""))
+			w.cut("a", 0, 1, 2)
+			w.cut("b")
+		})
+		d := w.openIn(w.env("b"), db.Options{})
+		renewal.Wait()
+		if old.Stats().Leased {
+			t.Error("two writers hold the lease")
+		}
+		w.wantKeys(d, "k", "late")
 	})
 }
