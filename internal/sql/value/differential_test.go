@@ -48,18 +48,21 @@ func (tb table) all() (ordinals []int) {
 	return ordinals
 }
 
-func (tb table) newBatch(ordinals []int, capacity int) *value.Batch {
-	var of []value.Type
-	for _, i := range ordinals {
-		of = append(of, tb.columns[max(i, 0)].Type)
-	}
-	return value.NewBatch(of, capacity)
-}
-
+// decode stops halfway, as a scan with a filter does, and checks that it has the filter's columns by then.
 func (tb table) decode(ordinals []int, stored kv.Value, blobs value.Blobs) ([]value.Value, error) {
-	b := tb.newBatch(ordinals, 1)
-	err := must(value.NewDecoder(tb.columns, ordinals)).Decode(b, b.AddRow(), stored, blobs)
-	return b.Row(nil, 0), err
+	early := ordinals[len(ordinals)/4 : len(ordinals)/2]
+	d, r, fields := must(value.NewDecoder(tb.columns, ordinals, early...)), make([]value.Value, len(ordinals)), value.FieldsOf(stored, blobs)
+	if err := d.Begin(r, &fields); err != nil {
+		return nil, err
+	}
+	begun := slices.Clone(r)
+	err := d.Finish(r, &fields)
+	for i, ordinal := range ordinals {
+		if err == nil && slices.Contains(early, ordinal) && !value.Identical(begun[i], r[i]) && !hasTwoFieldsForAColumn(stored.Data()) {
+			panic("an early column was read late")
+		}
+	}
+	return r, err
 }
 
 // checkDecoding checks that both decoders refuse a row, or else give the same values.
@@ -267,17 +270,16 @@ func TestARowHoldsAtMost256KiBOfItsValues(t *testing.T) {
 
 func TestDecodingAllocatesNothing(t *testing.T) {
 	s := newSales()
-	b, decoder := s.newBatch(s.all(), 1), must(value.NewDecoder(s.columns, s.all()))
+	r, decoder := make([]value.Value, len(s.columns)), must(value.NewDecoder(s.columns, s.all()))
 	var key []byte
 	allocations := testing.AllocsPerRun(10, func() {
-		b.Reset()
-		decoder.Decode(b, b.AddRow(), s.rows[0], nil)
+		decoder.Decode(r, s.rows[0], nil)
 		key = key[:0]
-		for i := range b.Types() {
-			key = value.AppendKey(key, &b.Types()[i], b.At(i, 0), 0)
+		for i, v := range r {
+			key = value.AppendKey(key, &s.columns[i].Type, v, 0)
 		}
 	})
-	if allocations != 0 || b.At(0, 0).IsNull() {
+	if allocations != 0 || r[0].IsNull() {
 		t.Errorf("%v allocations", allocations)
 	}
 }

@@ -55,8 +55,12 @@ func FromKey(t *Type, part []byte) (_ Value, ok bool) {
 	if form != FormInt && form != FormUint && form != FormDuration {
 		return Null, false
 	}
+	return fromKey(form, part), true
+}
+
+func fromKey(form Form, part []byte) Value {
 	if n, isNumber := keypart.Integer(part); isNumber {
-		return number(tagOf(form, 0), n), true
+		return number(tagOf(form, 0), n)
 	}
-	return Null, true
+	return Null
 }

@@ -14,6 +14,7 @@ package field
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
@@ -80,22 +81,53 @@ func (f Field) Bytes(data []byte) []byte {
 }
 
 // Read returns the first field in data, and its size. The size is 0 if data does not begin with a whole field.
-func Read(data []byte) (f Field, size int) {
-	if f.Tag, size = uvarint(data, 0); size == 0 || f.Wire() == Null {
-		return f, size
+func Read(data []byte) (f Field, size int) { return Find(data, 0, 0) }
+
+// Find returns the first field, from an offset on, whose ID is not in a set, and the offset at which that field ends. If all of
+// them are in the set, it returns the last. The set has a bit for each ID below 64. The end is 0 if a field is not whole.
+func Find(data []byte, at int, unwanted uint64) (f Field, end int) {
+	for {
+		var n uint64
+		if f.Tag, at = uvarint(data, at); at == 0 {
+			return f, 0
+		}
+		switch {
+		case f.Wire() == Null:
+		case at < len(data) && data[at] < 0x80:
+			n, at = uint64(data[at]), at+1
+		case at+8 <= len(data) && ^binary.LittleEndian.Uint64(data[at:])&moreBits != 0:
+			word := binary.LittleEndian.Uint64(data[at:])
+			ends := ^word & moreBits
+			n, at = packSevens(word&(ends^(ends-1))), at+bits.TrailingZeros64(ends)/8+1
+		default:
+			if n, at = uvarint(data, at); at == 0 {
+				return f, 0
+			}
+		}
+		if f.Wire() == Bytes {
+			if n > uint64(len(data)-at) {
+				return f, 0
+			}
+			at += int(n)
+		}
+		if unwanted>>f.ID()&1 == 0 || at == len(data) {
+			f.Number = int64(n)
+			if f.Wire() == Number {
+				f.Number = zigzag(n)
+			}
+			return f, at
+		}
 	}
-	n, size := uvarint(data, size)
-	f.Number = int64(n)
-	switch {
-	case size == 0:
-	case f.Wire() == Number:
-		f.Number = zigzag(n)
-	case f.Wire() == Bytes && n > uint64(len(data)-size):
-		size = 0
-	case f.Wire() == Bytes:
-		size += int(n)
-	}
-	return f, size
+}
+
+// moreBits are those by which each byte of a varint says that another follows.
+const moreBits = 0x8080808080808080
+
+// packSevens decodes a varint of up to eight bytes with no branch. Dates and times take all eight.
+func packSevens(w uint64) uint64 {
+	w = w&0x007f007f007f007f | w&0x7f007f007f007f00>>1
+	w = w&0x00003fff00003fff | w&0x3fff00003fff0000>>2
+	return w&0x000000000fffffff | w&0x0fffffff00000000>>4
 }
 
 func zigzag(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
