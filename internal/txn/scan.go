@@ -73,6 +73,10 @@ type scan struct {
 	steps     int
 	bounds    []byte // room for the bounds of further steps
 
+	batch        []kv.Write  // keys that the source has handed over
+	taken, pulls int         // of the batch, and from the source
+	few          [4]kv.Write // the batch of a short scan
+
 	// These are for SkipLocked.
 	claimed bool      // it has locked a key
 	exposed []kv.Span // gaps that it has read, and could not lock
@@ -80,6 +84,9 @@ type scan struct {
 }
 
 func (s *scan) Next() bool {
+	if s.taken < len(s.batch) && s.t.opts.ReadOnly && !s.mustCheckVisible() {
+		return s.pull()
+	}
 	for !s.done {
 		found, err := s.step()
 		if err != nil {
@@ -99,12 +106,9 @@ func (s *scan) step() (bool, error) {
 			return false, err
 		}
 	}
-	found := s.source.Next()
+	found := s.pull()
 	if !found && s.source.Err() != nil {
 		return false, s.recover(s.watch.explain(s.source.Err()))
-	}
-	if found {
-		s.key, s.value = s.source.Key(), s.source.Value()
 	}
 	if s.t.opts.ReadOnly {
 		if err := s.awaitVisible(found); err != nil {
@@ -140,9 +144,33 @@ func (s *scan) step() (bool, error) {
 	return found, nil
 }
 
+// pull moves to the source's next key. A scan takes keys from its source in batches, but still
+// steps over them one at a time, so it locks and records no more than it would otherwise.
+func (s *scan) pull() (found bool) {
+	const shortBatches, batchKeys = 8, 64
+	if s.taken < len(s.batch) {
+		s.key, s.value = s.batch[s.taken].Key, s.batch[s.taken].Value
+		s.taken++
+		return true
+	}
+	if !s.source.Next() {
+		return false
+	}
+	s.key, s.value = s.source.Key(), s.source.Value()
+	s.pulls++
+	switch s.pulls {
+	case 1:
+		s.batch = s.few[:0]
+	case shortBatches:
+		s.batch = make([]kv.Write, 0, batchKeys)
+	}
+	s.batch, s.taken = kv.Following(s.source, s.batch[:0], nil), 0
+	return true
+}
+
 // awaitVisible ends a step of a read-only transaction, once what the step shows is visible.
 func (s *scan) awaitVisible(found bool) error {
-	if len(s.invisible.Changed) == 0 && !s.t.lags() && !s.t.lag.watched {
+	if !s.mustCheckVisible() {
 		return nil
 	}
 	step := s.rest // which includes the steps that needed no check
@@ -157,6 +185,10 @@ func (s *scan) awaitVisible(found bool) error {
 	}
 	s.forgetPassed()
 	return nil
+}
+
+func (s *scan) mustCheckVisible() bool {
+	return len(s.invisible.Changed) > 0 || s.t.lags() || s.t.lag.watched
 }
 
 func (s *scan) forgetPassed() {
@@ -280,7 +312,7 @@ func (s *scan) closeSource() {
 	s.watch.close()
 	s.t.scans = slices.DeleteFunc(s.t.scans, func(other *scan) bool { return other == s })
 	s.t.retire(s.snap)
-	s.source, s.snap, s.watch = nil, nil, nil
+	s.source, s.snap, s.watch, s.batch = nil, nil, nil, s.batch[:0]
 }
 
 func (s *scan) fail(err error) {

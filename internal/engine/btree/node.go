@@ -109,12 +109,8 @@ func (n node) route(key []byte) int {
 // overlapping returns the entries of an interior node whose subtrees may hold
 // keys of span: from, up to but not including to.
 func (n node) overlapping(span kv.Span) (from, to int) {
-	to = n.Len()
-	if len(span.End) > 0 {
-		to, _ = n.Search(span.End)
-	}
 	from = n.route(span.Start)
-	return from, max(to, from+1)
+	return from, n.EndOf(from+1, span.End)
 }
 
 // bounds returns the part of an interior node's span that belongs to entry i.

@@ -37,6 +37,15 @@ func (it *iterator) Next() bool {
 	return false
 }
 
+// Following implements kv.Batcher, with the leaf's entries that come before the next buffered write.
+func (it *iterator) Following(dst []kv.Write, limit []byte) []kv.Write {
+	all := it.view.takeEntries(dst, it.cursor.dir, limit)
+	if len(all) > len(dst) {
+		it.at = all[len(all)-1]
+	}
+	return all
+}
+
 // nextView returns a view with no leaf after the last, or with an error.
 func (it *iterator) nextView() (view, error) {
 	if it.ahead != nil {

@@ -68,6 +68,53 @@ func (v *view) take(dir kv.Direction) (w kv.Write) {
 	return w
 }
 
+// takeEntries is take for as many of the leaf's entries as dst has room for, and as come before limit and before any buffered write.
+// It leaves a leaf's first entry to take, since that may be a placeholder.
+func (v *view) takeEntries(dst []kv.Write, dir kv.Direction, limit []byte) []kv.Write {
+	room := min(cap(dst)-len(dst), v.to-v.from)
+	if dir == kv.Descending {
+		end := max(v.to-room, 1)
+		if len(v.writes) > 0 {
+			end = v.firstAbove(end, v.writes[len(v.writes)-1].Key)
+		}
+		for end = v.firstAbove(end, limit); v.to > end; v.to-- {
+			dst = append(dst, v.leaf.Entry(v.to-1))
+		}
+		return dst
+	}
+	if v.from == 0 {
+		return dst
+	}
+	end := v.from + room
+	if len(v.writes) > 0 {
+		end = v.endBelow(end, v.writes[0].Key)
+	}
+	end = v.endBelow(end, limit)
+	dst, v.from = v.leaf.AppendEntries(dst, v.from, end), end
+	return dst
+}
+
+// endBelow lowers the end of the view's first entries until they are all below key, unless that is nil.
+func (v *view) endBelow(end int, key []byte) int {
+	if key == nil || end == v.from || bytes.Compare(v.leaf.Key(end-1), key) < 0 {
+		return end
+	}
+	end, _ = v.leaf.SearchBetween(v.from, end, key)
+	return end
+}
+
+// firstAbove raises the start of the view's last entries until they are all above key, unless that is nil.
+func (v *view) firstAbove(start int, key []byte) int {
+	if key == nil {
+		return start
+	}
+	start, found := v.leaf.SearchBetween(start, v.to, key)
+	if found {
+		start++
+	}
+	return start
+}
+
 // cachedView returns the view of s if all its pages are in memory and are what
 // they should be. Otherwise the view has no leaf.
 func (t Tree) cachedView(s stretch) view {

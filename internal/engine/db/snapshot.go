@@ -289,6 +289,11 @@ func (it *iterator) Next() bool {
 	return false
 }
 
+// Following implements kv.Batcher.
+func (it *iterator) Following(dst []kv.Write, limit []byte) []kv.Write {
+	return kv.Following(it.Iterator, dst, limit)
+}
+
 // Prefetch loads what Get will need for these keys, all at once.
 func (s *Snapshot) Prefetch(ctx context.Context, keys [][]byte) error {
 	l, err := s.layers(ctx)

@@ -27,6 +27,22 @@ type Iterator interface {
 	Close()
 }
 
+// Batcher is an Iterator that can hand over many keys in one call, which spares each of them the layers of a scan.
+type Batcher interface {
+	// Following takes the keys after the current one, for as long as it has them at hand, dst has room and they come
+	// before limit, if that is not nil. It appends them to dst, and moves to the last. None of them is a deletion.
+	// It may be called only after Next has returned true, and it never waits or fails.
+	Following(dst []Write, limit []byte) []Write
+}
+
+// Following is that of a Batcher. It returns dst as it is for any other Iterator.
+func Following(it Iterator, dst []Write, limit []byte) []Write {
+	if batcher, ok := it.(Batcher); ok {
+		return batcher.Following(dst, limit)
+	}
+	return dst
+}
+
 // ScanFunc opens an iterator over a span.
 type ScanFunc func(Span, Direction) Iterator
 
@@ -34,11 +50,13 @@ type ScanFunc func(Span, Direction) Iterator
 // may be deletions, come from newer; its clears hide all that older has there.
 // Deletions are applied, not returned.
 func Overlay(newer Iterator, clears []Span, older ScanFunc, span Span, dir Direction) Iterator {
-	return &overlay{
-		dir:   dir,
-		newer: side{Iterator: newer, spent: true},
-		older: side{Iterator: Concat(span.Subtract(clears), dir, older), spent: true},
+	o := &overlay{dir: dir, newer: side{Iterator: newer, spent: true}, older: side{spent: true}}
+	if span.Empty() || slices.ContainsFunc(clears, span.Overlaps) {
+		o.older.Iterator = Concat(span.Subtract(clears), dir, older)
+	} else {
+		o.older.Iterator = older(span, dir)
 	}
+	return o
 }
 
 type overlay struct {
@@ -50,14 +68,25 @@ type overlay struct {
 // side advances lazily, so that a scan that stops early reads no page beyond its last key.
 type side struct {
 	Iterator
+	write        Write // where it is, if it is valid
 	spent, valid bool
+	failed       bool
+}
+
+func (s *side) advance() {
+	s.spent, s.valid = false, s.Next()
+	if s.valid {
+		s.write = Write{Key: s.Key(), Value: s.Value()}
+	} else {
+		s.failed = s.Err() != nil
+	}
 }
 
 func (s *side) fill() (ok bool) {
 	if s.spent {
-		s.spent, s.valid = false, s.Next()
+		s.advance()
 	}
-	return s.valid || s.Err() == nil
+	return !s.failed
 }
 
 func (o *overlay) Next() bool {
@@ -69,22 +98,41 @@ func (o *overlay) Next() bool {
 		case !o.newer.valid:
 			order = 1
 		default:
-			order = bytes.Compare(o.newer.Key(), o.older.Key()) * int(o.dir)
+			order = bytes.Compare(o.newer.write.Key, o.older.write.Key) * int(o.dir)
 		}
 		o.newer.spent, o.older.spent = order <= 0, order >= 0
 		o.at = &o.newer
 		if order > 0 {
 			o.at = &o.older
 		}
-		if o.at.Value().Exists() {
+		if o.at.write.Value.Exists() {
 			return true
 		}
 	}
 	return false
 }
 
-func (o *overlay) Key() []byte  { return o.at.Key() }
-func (o *overlay) Value() Value { return o.at.Value() }
+// Following implements Batcher, with the keys that one side has before the other side's next.
+func (o *overlay) Following(dst []Write, limit []byte) []Write {
+	other := &o.newer
+	if o.at == other {
+		other = &o.older
+	}
+	if other.spent {
+		return dst
+	}
+	if other.valid && (limit == nil || bytes.Compare(other.write.Key, limit)*int(o.dir) < 0) {
+		limit = other.write.Key
+	}
+	all := Following(o.at.Iterator, dst, limit)
+	if len(all) > len(dst) {
+		o.at.write = all[len(all)-1]
+	}
+	return all
+}
+
+func (o *overlay) Key() []byte  { return o.at.write.Key }
+func (o *overlay) Value() Value { return o.at.write.Value }
 
 func (o *overlay) Err() error {
 	if err := o.newer.Err(); err != nil {
@@ -122,6 +170,11 @@ func (c *concat) Next() bool {
 		c.Iterator, c.parts = c.scan(c.parts[0], c.dir), c.parts[1:]
 	}
 	return true
+}
+
+// Following implements Batcher.
+func (c *concat) Following(dst []Write, limit []byte) []Write {
+	return Following(c.Iterator, dst, limit)
 }
 
 func (c *concat) Err() error {

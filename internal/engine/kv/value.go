@@ -36,6 +36,9 @@ func (v Value) HasBlobs() bool { return len(v) > 0 && v[0] != 0 }
 // Split returns the arguments of NewValue. Decoders call Check on every Value
 // that they read, so a malformed one here is a bug.
 func (v Value) Split() (data []byte, blobs []base.BlobRef) {
+	if len(v) > 0 && v[0] == 0 {
+		return v[1:], nil
+	}
 	data, blobs, err := v.split()
 	if err != nil {
 		panic(fmt.Sprintf("kv: unchecked value: %v", err))

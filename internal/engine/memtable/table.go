@@ -12,6 +12,7 @@
 package memtable
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -270,6 +271,25 @@ func (it *iterator) Next() bool {
 		}
 	}
 	return false
+}
+
+// Following implements kv.Batcher. It stops at any key that Next has more to do for.
+func (it *iterator) Following(dst []kv.Write, limit []byte) []kv.Write {
+	if w := it.witness; w != nil && w.After < max(it.seq, w.UpTo) {
+		return dst
+	}
+	for len(dst) < cap(dst) {
+		n := it.step()
+		if n == nil || !it.span.Contains(n.key()) || limit != nil && bytes.Compare(n.key(), limit)*int(it.dir) >= 0 {
+			break
+		}
+		value, _ := it.table.written(n, it.seq)
+		if value == nil {
+			break
+		}
+		it.at, it.value, dst = n, value, append(dst, kv.Write{Key: n.key(), Value: value})
+	}
+	return dst
 }
 
 func (it *iterator) step() (n node) {

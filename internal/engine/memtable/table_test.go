@@ -48,6 +48,9 @@ func collect(it kv.Iterator) (lines []string) {
 	defer it.Close()
 	for it.Next() {
 		lines = append(lines, fmt.Sprintf("%s=%x", it.Key(), it.Value()))
+		for _, w := range kv.Following(it, make([]kv.Write, 0, len(lines)%4), nil) { // batches of every size, and none
+			lines = append(lines, fmt.Sprintf("%s=%x", w.Key, w.Value))
+		}
 	}
 	return lines
 }

@@ -82,17 +82,22 @@ func (p Page) Trailer() []byte {
 func (p Page) Entry(i int) kv.Write { return kv.Write{Key: p.Key(i), Value: p.Value(i)} }
 
 // Entries returns all the entries, which alias the page.
-func (p Page) Entries() []kv.Write {
-	entries := make([]kv.Write, p.Len())
-	for i := range entries {
-		entries[i] = p.Entry(i)
+func (p Page) Entries() []kv.Write { return p.AppendEntries(make([]kv.Write, 0, p.Len()), 0, p.Len()) }
+
+// AppendEntries appends the entries from one up to but not including another.
+func (p Page) AppendEntries(dst []kv.Write, from, to int) []kv.Write {
+	for values := p.Len(); from < to; from++ {
+		dst = append(dst, kv.Write{Key: p.str(from), Value: p.str(values + from)})
 	}
-	return entries
+	return dst
 }
 
 // Search returns the number of keys below key, and whether the next one equals it.
-func (p Page) Search(key []byte) (i int, found bool) {
-	for end := p.Len(); i < end; {
+func (p Page) Search(key []byte) (i int, found bool) { return p.SearchBetween(0, p.Len(), key) }
+
+// SearchBetween is Search among the entries from i up to but not including end.
+func (p Page) SearchBetween(i, end int, key []byte) (_ int, found bool) {
+	for i < end {
 		mid := int(uint(i+end) >> 1)
 		switch order := bytes.Compare(p.str(mid), key); {
 		case order < 0:
@@ -109,11 +114,22 @@ func (p Page) Search(key []byte) (i int, found bool) {
 // Range returns the entries whose keys are in span: from, up to but not including to.
 func (p Page) Range(span kv.Span) (from, to int) {
 	from, _ = p.Search(span.Start)
-	to = p.Len()
-	if len(span.End) > 0 {
-		to, _ = p.Search(span.End)
+	return from, p.EndOf(from, span.End)
+}
+
+// EndOf returns the first entry from some entry on that is not below the end of a span. Most spans
+// are short, so it is an exponential search, which reads the keys that the last search has just read.
+func (p Page) EndOf(from int, end []byte) int {
+	count := p.Len()
+	if len(end) == 0 {
+		return count
 	}
-	return from, max(from, to)
+	stride := 1
+	for ; from+stride <= count && bytes.Compare(p.str(from+stride-1), end) < 0; stride *= 8 {
+		from += stride
+	}
+	to, _ := p.SearchBetween(from, min(from+stride-1, count), end)
+	return to
 }
 
 func (p Page) str(i int) []byte {

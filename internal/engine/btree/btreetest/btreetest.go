@@ -162,8 +162,10 @@ func (m Model) Verify(ctx context.Context, t Reader, span kv.Span) error {
 	in := slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !span.Contains(key) })
 	present := slices.DeleteFunc(slices.Clone(in), func(key []byte) bool { return !m[string(key)].Exists() })
 	for _, dir := range []kv.Direction{kv.Ascending, kv.Descending} {
-		if err := m.verifyScan(t.Scan(ctx, span, dir), present); err != nil {
-			return fmt.Errorf("scan of %q in direction %d: %w", span, dir, err)
+		for _, batchKeys := range []int{0, 3, 64} {
+			if err := m.verifyScan(t.Scan(ctx, span, dir), present, batchKeys); err != nil {
+				return fmt.Errorf("scan of %q in direction %d, in batches of %d: %w", span, dir, batchKeys, err)
+			}
 		}
 		slices.Reverse(present)
 	}
@@ -179,11 +181,18 @@ func (m Model) Verify(ctx context.Context, t Reader, span kv.Span) error {
 	return nil
 }
 
-func (m Model) verifyScan(it kv.Iterator, want [][]byte) error {
+func (m Model) verifyScan(it kv.Iterator, want [][]byte, batchKeys int) error {
 	defer it.Close()
-	for ; it.Next(); want = want[1:] {
-		if len(want) == 0 || !bytes.Equal(it.Key(), want[0]) || !bytes.Equal(it.Value(), m[string(want[0])]) {
-			return fmt.Errorf("got %q = %q with %q to come", it.Key(), it.Value(), want)
+	for it.Next() {
+		got := kv.Following(it, append(make([]kv.Write, 0, 1+batchKeys), kv.Write{Key: it.Key(), Value: it.Value()}), nil)
+		for _, w := range got {
+			if len(want) == 0 || !bytes.Equal(w.Key, want[0]) || !bytes.Equal(w.Value, m[string(want[0])]) {
+				return fmt.Errorf("got %q = %q with %q to come", w.Key, w.Value, want)
+			}
+			want = want[1:]
+		}
+		if last := got[len(got)-1]; !bytes.Equal(it.Key(), last.Key) || !bytes.Equal(it.Value(), last.Value) {
+			return fmt.Errorf("is at %q after a batch that ends with %q", it.Key(), last.Key)
 		}
 	}
 	if it.Err() == nil && len(want) > 0 {
