@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // literalRows gives the literals of an abridged INSERT the values that binding them would.
@@ -22,8 +23,8 @@ func textType(ctx *sql.Context) sql.Type {
 }
 
 // Each implements plan.Literals.
-func (r literalRows) Each(ctx *sql.Context, visit func([]any, []sql.Type) error) (err error) {
-	values, valueTypes, text := make([]any, r.Width()), make([]sql.Type, r.Width()), textType(ctx)
+func (r literalRows) Each(ctx *sql.Context, visit func([]value.Value, []sql.Type) error) (err error) {
+	values, valueTypes, text := make([]value.Value, r.Width()), make([]sql.Type, r.Width()), textType(ctx)
 	for row := range r.All() {
 		for i, literal := range row {
 			if values[i], valueTypes[i], err = valueOf(literal, text); err != nil {
@@ -38,22 +39,22 @@ func (r literalRows) Each(ctx *sql.Context, visit func([]any, []sql.Type) error)
 }
 
 // valueOf makes an expression only of the rarer kinds of number.
-func valueOf(literal parse.Literal, text sql.Type) (any, sql.Type, error) {
+func valueOf(literal parse.Literal, text sql.Type) (value.Value, sql.Type, error) {
 	switch {
 	case literal.Null:
-		return nil, types.Null, nil
+		return value.Null, types.Null, nil
 	case literal.Type == sqlparser.StrVal:
-		return literal.Text, text, nil
+		return value.Text(literal.Text), text, nil
 	case literal.Type == sqlparser.IntVal:
 		n, err := strconv.ParseInt(literal.Text, 10, 64)
 		if err == nil {
-			return n, types.Int64, nil
+			return value.Int(n), types.Int64, nil
 		}
 	}
 	e, err := translator{}.literal(&sqlparser.SQLVal{Type: literal.Type, Val: []byte(literal.Text)})
 	if err != nil {
-		return nil, nil, err
+		return value.Null, nil, err
 	}
-	v, err := expr.EvalBoxed(&expr.Env{}, e)
+	v, err := e.Eval(&expr.Env{})
 	return v, e.Type(), err
 }

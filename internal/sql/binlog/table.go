@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/subject"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // table is one version of a table, made ready for use on every row.
@@ -21,8 +22,9 @@ type table struct {
 	columns     []column
 	described   []byte // its map, from its name on
 	everyColumn []byte // a bitmap
-	decoder     *row.Decoder
-	values      sql.Row // of the image that is being made
+	types       []sql.Type
+	decoder     *value.Decoder
+	values      value.Row // of the image that is being made
 }
 
 func newTable(of []byte) (*table, error) {
@@ -31,8 +33,8 @@ func newTable(of []byte) (*table, error) {
 		return nil, err
 	}
 	count := len(def.Columns)
-	t := &table{Hints: hints, id: uint64(def.Indexes[0].ID), everyColumn: bytes.Repeat([]byte{0xff}, (count+7)/8), values: make(sql.Row, count)}
-	stored, ordinals, nullable := make([]row.Column, count), make([]int, count), make([]byte, len(t.everyColumn))
+	t := &table{Hints: hints, id: uint64(def.Indexes[0].ID), everyColumn: bytes.Repeat([]byte{0xff}, (count+7)/8), values: make(value.Row, count)}
+	nullable := make([]byte, len(t.everyColumn))
 	var codes, metadata []byte
 	for i, c := range def.Columns {
 		typ, err := c.Type.SQL()
@@ -41,16 +43,16 @@ func newTable(of []byte) (*table, error) {
 		}
 		logged := newColumn(c.Type, typ)
 		t.columns, codes, metadata = append(t.columns, logged), append(codes, logged.code), append(metadata, logged.metadata...)
-		stored[i], ordinals[i] = row.Column{ID: c.ID, Type: typ, Fill: c.Fill}, i
+		t.types = append(t.types, typ)
 		if c.Nullable {
 			nullable[i/8] |= 1 << (i % 8)
 		}
 	}
-	format, err := row.NewFormat(stored)
+	format, err := def.Format()
 	if err != nil {
 		return nil, err
 	}
-	t.decoder = format.Decoder(ordinals)
+	t.decoder = format.Whole()
 	t.described = append(appendCounted(appendCounted(append(appendShort(nil, def.Name), 0), codes), metadata), nullable...)
 	t.described = t.appendOptional(t.described, def)
 	return t, nil
@@ -130,14 +132,14 @@ func highBitFirst(flags []bool) []byte {
 // appendImage appends a bitmap of the columns that are NULL, and the values of the others.
 func (t *table) appendImage(ctx context.Context, dst []byte, stored kv.Value, blobs row.Blobs) ([]byte, error) {
 	defer clear(t.values)
-	data, refs := stored.Split()
-	err := t.decoder.DecodeInto(ctx, t.values, data, refs, blobs)
+	err := t.decoder.Decode(t.values, stored, blobs)
 	nulls := len(dst)
 	dst = append(dst, make([]byte, len(t.everyColumn))...)
 	for i := 0; i < len(t.values) && err == nil; i++ {
-		if v := t.values[i]; v == nil {
+		var v any
+		if t.values[i].IsNull() {
 			dst[nulls+i/8] |= 1 << (i % 8)
-		} else if v, err = sql.UnwrapAny(ctx, v); err == nil {
+		} else if v, err = row.BoxFetched(ctx, t.types[i], t.values[i]); err == nil {
 			dst = t.columns[i].append(dst, v)
 		}
 	}

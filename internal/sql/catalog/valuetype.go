@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/value"
@@ -82,6 +83,19 @@ func (c *Column) ValueType() (value.Type, error) {
 		}
 	}
 	return t, nil
+}
+
+// Format returns the format of the table's rows.
+func (t *Table) Format() (row.Format, error) {
+	format := make(row.Format, len(t.Columns))
+	for i, c := range t.Columns {
+		typ, err := c.ValueType()
+		if err != nil {
+			return nil, fmt.Errorf("column %s: %w", c.Name, err)
+		}
+		format[i] = value.StoredColumn{ID: c.ID, Type: typ, Virtual: c.Virtual, Fill: c.Fill}
+	}
+	return format, nil
 }
 
 // SetValueType is the inverse of ValueType. It drops what only an expression's type can have, such as HiddenPlaces.

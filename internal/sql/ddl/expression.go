@@ -18,8 +18,10 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -337,7 +339,7 @@ func (e *edit) literalDefault(c *catalog.Column, ast sqlparser.Expr, invalid err
 		fail(invalid)
 	}
 	check(err)
-	check(e.db.RequireWholeDates(sql.Row{v}))
+	check(e.db.RequireWholeDates(value.Row{row.Unbox(v)}))
 	if instant, ok := v.(time.Time); ok && types.IsTimestampType(t) && zone.Of(e.ctx) != nil && instant.Year() > 0 {
 		v = zone.Of(e.ctx).Instant(instant)
 	}

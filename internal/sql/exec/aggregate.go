@@ -12,11 +12,13 @@ type aggregateCall struct {
 	plan.AggregateCall
 	distinctBy []expr.Order
 	orderBy    keyMaker
+	grows      bool // its accumulators may take more memory as rows are added
 }
 
 func aggregateCalls(calls []plan.AggregateCall) (compiled []aggregateCall) {
 	for _, call := range calls {
 		c := aggregateCall{AggregateCall: call, orderBy: sortKeyOf(call.OrderBy)}
+		c.grows = call.Name != "count" && call.Name != "sum" && call.Name != "avg"
 		c.Distinct = call.Distinct && call.Name != "min" && call.Name != "max"
 		for i := 0; c.Distinct && i < len(call.Args); i++ {
 			c.distinctBy = append(c.distinctBy, expr.OrderOf(call.Args[i].Type()))
@@ -73,8 +75,10 @@ func (a *aggregator) add(group int) (err error) {
 		case err != nil:
 		case call.Distinct || call.orderBy != nil:
 			err = a.sift(i, group)
-		default:
+		case call.grows:
 			err = a.accumulate(i, group, a.row)
+		default:
+			err = a.accumulators[group*len(a.calls)+i].Add(a.x.Env, a.row)
 		}
 	}
 	return err

@@ -46,8 +46,8 @@ func (c *compiler) compile(n plan.Node, above plan.ColumnSet) operator {
 	below := above
 	for _, e := range n.Exprs() {
 		below = below.Union(plan.Reads(*e))
-		plan.EachSubquery(*e, c.subquery)
 	}
+	c.compileSubqueries(n)
 	c.placeDoubts(n)
 	op := c.build(n, above, below)
 	if c.options.Measured != nil {
@@ -70,8 +70,7 @@ func (c *compiler) build(n plan.Node, above, below plan.ColumnSet) operator {
 	case *plan.JSONTable:
 		return c.jsonTable(n)
 	case *plan.Filter:
-		c.filter = n
-		return filter(c.testOf(n), c.compileFor(n.Exprs(), n.Input, below))
+		return c.compileFilter(n, below)
 	case *plan.Project:
 		return project(n, c.doubts[n], c.compileFor(n.Exprs(), n.Input, below))
 	case *plan.Limit:
@@ -101,6 +100,24 @@ func (c *compiler) build(n plan.Node, above, below plan.ColumnSet) operator {
 	}
 	c.fail(fmt.Errorf("exec: no operator for %T", n))
 	return nil
+}
+
+// compileFilter leaves the conditions to a table that is directly below, unless the scan's rows are to be counted or read ahead.
+func (c *compiler) compileFilter(n *plan.Filter, below plan.ColumnSet) operator {
+	if scan, ok := n.Input.(*plan.Scan); ok && c.options.Measured == nil && c.largeColumns(n.Exprs(), scan) == nil {
+		if table, ok := scan.Table.(plan.Preparer); ok {
+			c.compileSubqueries(scan)
+			return sifted(table, scan, c.testOf(n))
+		}
+	}
+	c.filter = n
+	return filter(c.testOf(n), c.compileFor(n.Exprs(), n.Input, below))
+}
+
+func (c *compiler) compileSubqueries(n plan.Node) {
+	for _, e := range n.Exprs() {
+		plan.EachSubquery(*e, c.subquery)
+	}
 }
 
 // compileWhole compiles an input that is read to its end before anything is yielded.

@@ -11,7 +11,7 @@ import (
 // From then on it puts off the rows with other keys, and decides those by sorting them at the end.
 type keySet struct {
 	memory    charge
-	seen      map[string]struct{}
+	seen      keyTable
 	postponed *sorter // nil while there is room. Each row ends with its number, or with NULL if it was excluded.
 	rows      int64
 }
@@ -20,19 +20,16 @@ func newKeySet(x *execution) *keySet { return &keySet{memory: charge{x: x}} }
 
 // admit reports whether a row is known to be the first with its key. It may append to row.
 func (s *keySet) admit(key []byte, row []value.Value) (first bool, err error) {
-	if _, seen := s.seen[string(key)]; seen {
+	if s.seen.find(key) >= 0 {
 		return false, nil
 	}
 	if s.postponed == nil {
-		fits, err := s.memory.tryAdd(hashEntryBytes + int64(len(key)))
+		fits, err := s.memory.tryAdd(keyEntryBytes + int64(len(key)))
 		if err != nil {
 			return false, err
 		}
 		if fits {
-			if s.seen == nil {
-				s.seen = map[string]struct{}{}
-			}
-			s.seen[string(key)] = struct{}{}
+			s.seen.add(key)
 			return true, nil
 		}
 		s.postponed = newSorter(s.memory.x, len(row)+1)

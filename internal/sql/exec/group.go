@@ -36,20 +36,21 @@ func (g *group) hash(x *execution, input operator, yield func() error) error {
 	a, overflow := newAggregator(x, g.calls), newSorter(x, len(g.whole))
 	defer a.close()
 	defer overflow.close()
-	numbers, full := map[string]int{}, false
-	var firstRows, row []value.Value
+	var numbers keyTable
+	firstRows, full := rowList{width: len(g.kept)}, false
+	var row []value.Value
 	var key []byte
 	err := input(x, func() (err error) {
 		key, err = g.keys.append(x, key[:0])
 		if err != nil {
 			return err
 		}
-		if number, ok := numbers[string(key)]; ok {
+		if number := numbers.find(key); number >= 0 {
 			return a.add(number)
 		}
 		if !full {
 			row = g.kept.save(x, row[:0])
-			fits, err := a.memory.tryAdd(hashEntryBytes + int64(len(key)+len(g.calls)*accumulatorBytes) + rowBytes(row))
+			fits, err := a.memory.tryAdd(keyEntryBytes + int64(len(key)+len(g.calls)*accumulatorBytes) + rowBytes(row))
 			if err != nil {
 				return err
 			}
@@ -59,22 +60,21 @@ func (g *group) hash(x *execution, input operator, yield func() error) error {
 			row = g.whole.save(x, row[:0])
 			return overflow.add(key, row)
 		}
-		number := len(numbers)
-		numbers[string(key)], firstRows = number, append(firstRows, row...)
+		firstRows.add(row)
 		a.addGroup()
-		return a.add(number)
+		return a.add(numbers.add(key))
 	})
 	if err == nil {
 		err = a.finish()
 	}
-	for i := 0; i < len(numbers) && err == nil; i++ {
-		g.kept.restore(x, firstRows[i*len(g.kept):])
+	for i := 0; i < numbers.count && err == nil; i++ {
+		g.kept.restore(x, firstRows.at(i))
 		err = yieldGroup(x, a, i, yield)
 	}
 	if err != nil || !full {
 		return err
 	}
-	numbers, firstRows = nil, nil
+	numbers, firstRows = keyTable{}, rowList{}
 	a.close()
 	return g.stream(x, func(x *execution, yield func() error) error { return overflow.each(g.whole.yielder(x, yield)) }, yield)
 }

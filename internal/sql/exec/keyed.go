@@ -10,7 +10,8 @@ import (
 // are sorted into pages, and a search reads one or two: so it pays to search in the order of the keys.
 type keyedRows struct {
 	sorter *sorter // takes the rows, and keeps them unless they spill
-	heads  map[string]int32
+	keys   keyTable
+	heads  []int32 // the first row with each of those keys
 	next   []int32 // the row after each that has the same key, or -1
 
 	onDisk    *Rows    // each row ends with its key
@@ -30,7 +31,7 @@ func (k *keyedRows) add(key []byte, row []value.Value) error { return k.sorter.a
 func (k *keyedRows) seal() error {
 	s := k.sorter
 	if s.runs == nil {
-		fits, err := s.memory.tryAdd(int64(len(s.entries)) * hashEntryBytes)
+		fits, err := s.memory.tryAdd(int64(len(s.entries)) * keyEntryBytes)
 		if fits && err == nil {
 			k.hash()
 		}
@@ -44,7 +45,7 @@ func (k *keyedRows) seal() error {
 	return s.each(func(key []byte, row []value.Value) error {
 		if k.onDisk.count == k.onDisk.open.first {
 			first := string(key[:min(len(key), maxFirstKeyBytes)])
-			if err := k.onDisk.memory.add(hashEntryBytes + int64(len(first))); err != nil {
+			if err := k.onDisk.memory.add(keyEntryBytes + int64(len(first))); err != nil {
 				return err
 			}
 			k.firstKeys, k.firstRows = append(k.firstKeys, first), append(k.firstRows, k.onDisk.count)
@@ -55,13 +56,15 @@ func (k *keyedRows) seal() error {
 
 func (k *keyedRows) hash() {
 	entries := k.sorter.entries
-	k.heads, k.next = make(map[string]int32, len(entries)), make([]int32, len(entries))
+	k.next = make([]int32, len(entries))
 	for i := len(entries) - 1; i >= 0; i-- {
-		next, ok := k.heads[entries[i].key]
-		if !ok {
-			next = -1
+		key := value.Text(entries[i].key).Bytes()
+		if number := k.keys.find(key); number >= 0 {
+			k.heads[number], k.next[i] = int32(i), k.heads[number]
+		} else {
+			k.keys.adopt(key)
+			k.heads, k.next[i] = append(k.heads, int32(i)), -1
 		}
-		k.heads[entries[i].key], k.next[i] = int32(i), next
 	}
 }
 
@@ -77,14 +80,14 @@ func (k *keyedRows) at(i int) ([]value.Value, error) {
 	if k.onDisk != nil {
 		return k.cursor.at(i)
 	}
-	return k.sorter.row(k.sorter.entries[i]), k.sorter.memory.x.step()
+	return k.sorter.rows.at(i), k.sorter.memory.x.step()
 }
 
 // first returns the position of the first row with a key, or -1.
 func (k *keyedRows) first(key []byte) (_ int, err error) {
 	if k.onDisk == nil {
-		if i, ok := k.heads[string(key)]; ok {
-			return int(i), nil
+		if number := k.keys.find(key); number >= 0 {
+			return int(k.heads[number]), nil
 		}
 		return -1, nil
 	}

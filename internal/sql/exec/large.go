@@ -20,7 +20,14 @@ const (
 // compileFor compiles the input of some expressions. If they wait for the store to read a large
 // value, its later rows come in batches, so that their values can be fetched before their turn.
 func (c *compiler) compileFor(exprs []*expr.Expr, input plan.Node, above plan.ColumnSet) operator {
-	var large columns
+	if large := c.largeColumns(exprs, input); large != nil {
+		return c.inBatches(&plan.Prefetch{Input: input}, above, large)
+	}
+	return c.compile(input, above)
+}
+
+// largeColumns returns the columns of an input whose values are to be read ahead for some expressions.
+func (c *compiler) largeColumns(exprs []*expr.Expr, input plan.Node) (large columns) {
 	for _, e := range exprs {
 		expr.Walk(*e, func(e expr.Expr) bool {
 			if column, ok := e.(*expr.Column); ok && (types.IsTextBlob(column.T) || types.IsJSON(column.T)) &&
@@ -31,9 +38,9 @@ func (c *compiler) compileFor(exprs []*expr.Expr, input plan.Node, above plan.Co
 		})
 	}
 	if large == nil || isOneLookup(input) || hasEffects(c.statement.Root) {
-		return c.compile(input, above)
+		return nil
 	}
-	return c.inBatches(&plan.Prefetch{Input: input}, above, large)
+	return large
 }
 
 // isOneLookup reports whether a node only reads one row by a unique key.

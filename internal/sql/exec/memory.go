@@ -86,15 +86,17 @@ func (c *charge) release() {
 	c.used, c.reserved = 0, 0
 }
 
-// hashEntryBytes is a string's entry in a map that is not full.
-const hashEntryBytes = 64
-
 func rowBytes(row []value.Value) (bytes int64) {
-	const slackBytes = 8 // in the slice that holds a value
+	const cellBytes = 24 // a Value, and the slack in the slice that holds it
 	for _, v := range row {
-		bytes += slackBytes + expr.ValueBytes(v)
+		switch _, _, isSmall := v.Scaled(); {
+		case v.Form() == value.FormBytes:
+			bytes += int64(len(v.Bytes()))
+		case v.Form() > value.FormBytes, v.Form() == value.FormDecimal && !isSmall:
+			bytes += expr.ValueBytes(v)
+		}
 	}
-	return bytes
+	return bytes + cellBytes*int64(len(row))
 }
 
 // scratch is one structure's spill file, which is made on first use.
@@ -115,7 +117,7 @@ func (s *scratch) write(x *execution, data []byte) (_ spill.Block, err error) {
 
 func (s *scratch) pack(dst []byte, values []value.Value) []byte {
 	for _, v := range values {
-		dst = s.packer.AppendValue(dst, v)
+		dst = s.packer.Append(dst, v)
 	}
 	return dst
 }
@@ -123,7 +125,7 @@ func (s *scratch) pack(dst []byte, values []value.Value) []byte {
 func (s *scratch) unpack(dst []value.Value, data []byte) ([]value.Value, error) {
 	in := codec.NewReader(data)
 	for in.Len() > 0 && in.Err() == nil {
-		dst = append(dst, row.Unbox(s.packer.Read(in)))
+		dst = append(dst, s.packer.Read(in))
 	}
 	return dst, in.Err()
 }

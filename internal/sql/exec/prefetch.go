@@ -82,6 +82,7 @@ type batch struct {
 	prefetchers []plan.Prefetcher
 	size, rows  int
 	values      []value.Value
+	arena       value.Arena
 	memory      charge
 	large       largeValues
 }
@@ -103,8 +104,10 @@ func (b *batch) add() error {
 	}
 	b.large.add()
 	b.values = b.kept.save(b.x, b.values)
+	last := b.values[len(b.values)-len(b.kept):]
+	b.arena.AppendUnpinned(last[:0], last...)
 	b.rows++
-	if err := b.memory.add(rowBytes(b.values[len(b.values)-len(b.kept):])); err != nil {
+	if err := b.memory.add(rowBytes(last)); err != nil {
 		return err
 	}
 	if b.rows < b.size && b.memory.used < maxBatchBytes {

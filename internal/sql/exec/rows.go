@@ -20,6 +20,7 @@ type Rows struct {
 	open      page // the last, which is not yet in pages
 	openBytes int64
 	spilling  bool
+	arena     value.Arena // of the strings in the pages that are in memory
 }
 
 type page struct {
@@ -44,7 +45,7 @@ func (r *Rows) Add(row []value.Value) (err error) {
 	if err != nil {
 		return err
 	}
-	r.open.values, r.openBytes = append(r.open.values, row...), r.openBytes+bytes
+	r.open.values, r.openBytes = r.arena.AppendUnpinned(r.open.values, row...), r.openBytes+bytes
 	r.count++
 	if r.openBytes < r.pageBytes() {
 		return nil
@@ -67,7 +68,7 @@ func (r *Rows) closePage() (err error) {
 	r.open = page{first: r.count, values: make([]value.Value, 0, len(full.values))}
 	if r.spilling {
 		full.block, err = r.disk.write(r.memory.x, r.disk.pack(nil, full.values))
-		full.values, freed = nil, r.openBytes
+		full.values, r.arena, freed = nil, value.Arena{}, r.openBytes
 	}
 	r.pages, r.openBytes = append(r.pages, full), 0
 	if err != nil {

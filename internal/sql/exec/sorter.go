@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql/encodings"
-
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/value"
@@ -18,8 +16,8 @@ import (
 const (
 	blockBytes   = 32 << 10
 	maxMergeRuns = 1024
-	// sortEntryBytes is a sortEntry, the slack in its slice, and the rounding of its key.
-	sortEntryBytes = 56
+	// sortEntryBytes is a sortEntry, and the slack in its slice.
+	sortEntryBytes = 64
 )
 
 // sorter is a stable external merge sort of rows by their keys.
@@ -33,7 +31,7 @@ type sorter struct {
 	cutoff *string // no later row with this key or above can be among those
 
 	entries []sortEntry
-	values  []value.Value // the rows of the entries, in the order that they came
+	rows    rowList // of the entries, in the order that they came. Its arena has their keys too.
 
 	runs         []run // in the order that they were written
 	largestBlock int
@@ -48,10 +46,8 @@ type sortEntry struct {
 // run is a sorted sequence of records: | key length | key | row length | packed row |
 type run []spill.Block
 
-func newSorter(x *execution, width int) *sorter { return &sorter{memory: charge{x: x}, width: width} }
-
-func (s *sorter) row(e sortEntry) []value.Value {
-	return slices.Clip(s.values[e.row*s.width:][:s.width])
+func newSorter(x *execution, width int) *sorter {
+	return &sorter{memory: charge{x: x}, width: width, rows: rowList{width: width}}
 }
 
 func (s *sorter) wants(key []byte) bool { return s.cutoff == nil || string(key) < *s.cutoff }
@@ -71,8 +67,11 @@ func (s *sorter) add(key []byte, row []value.Value) error {
 	}
 	var prefix [8]byte
 	copy(prefix[:], key)
-	s.entries = append(s.entries, sortEntry{binary.BigEndian.Uint64(prefix[:]), string(key), len(s.entries)})
-	s.values = append(s.values, row...)
+	if len(s.entries) == cap(s.entries) { // append would grow it by a quarter, and so copy each entry four times
+		s.entries = slices.Grow(s.entries, len(s.entries))
+	}
+	s.entries = append(s.entries, sortEntry{binary.BigEndian.Uint64(prefix[:]), s.rows.arena.Keep(value.Bytes(key)).Text(), len(s.entries)})
+	s.rows.add(row)
 	if s.top > 0 && int64(len(s.entries)) > 2*s.top {
 		s.keepTop()
 	}
@@ -91,15 +90,16 @@ func (s *sorter) sortEntries() {
 // keepTop drops the later half of the rows. That costs as little as a heap would, and keeps the sort stable.
 func (s *sorter) keepTop() {
 	s.sortEntries()
-	kept := make([]value.Value, 0, len(s.values))
+	kept := rowList{width: s.width}
 	for _, e := range s.entries[s.top:] {
-		s.memory.used -= sortEntryBytes + int64(len(e.key)) + rowBytes(s.row(e))
+		s.memory.used -= sortEntryBytes + int64(len(e.key)) + rowBytes(s.rows.at(e.row))
 	}
 	s.entries = slices.Delete(s.entries, int(s.top), len(s.entries))
 	for i, e := range s.entries {
-		kept, s.entries[i].row = append(kept, s.row(e)...), i
+		kept.add(s.rows.at(e.row))
+		s.entries[i].key, s.entries[i].row = kept.arena.Keep(value.Text(e.key)).Text(), i
 	}
-	s.values, s.cutoff = kept, new(s.entries[s.top-1].key)
+	s.rows, s.cutoff = kept, new(s.entries[s.top-1].key)
 }
 
 // writeRun moves the rows that are in memory to disk.
@@ -111,14 +111,13 @@ func (s *sorter) writeRun() error {
 	w := runWriter{sorter: s, to: &s.disk}
 	var packed []byte
 	for _, e := range s.entries {
-		packed = s.disk.pack(packed[:0], s.row(e))
-		if err := w.add(encodings.StringToBytes(e.key), packed); err != nil {
+		packed = s.disk.pack(packed[:0], s.rows.at(e.row))
+		if err := w.add(value.Text(e.key).Bytes(), packed); err != nil {
 			return err
 		}
 	}
 	clear(s.entries)
-	clear(s.values)
-	s.entries, s.values, s.memory.used = s.entries[:0], s.values[:0], 0
+	s.entries, s.rows, s.memory.used = s.entries[:0], rowList{width: s.width}, 0
 	return w.finish()
 }
 
@@ -130,7 +129,7 @@ func (s *sorter) each(visit func(key []byte, row []value.Value) error) error {
 			if err := s.memory.x.step(); err != nil {
 				return err
 			}
-			if err := visit(encodings.StringToBytes(e.key), s.row(e)); err != nil {
+			if err := visit(value.Text(e.key).Bytes(), s.rows.at(e.row)); err != nil {
 				return err
 			}
 		}
@@ -155,7 +154,7 @@ func (s *sorter) prepareMerge() error {
 		return err
 	}
 	fanIn := int(min(max(s.memory.reserved/int64(s.largestBlock), 2), maxMergeRuns))
-	s.entries, s.values = nil, nil
+	s.entries = nil
 	s.memory.release()
 	if err := s.memory.add(int64(min(fanIn, len(s.runs)) * s.largestBlock)); err != nil {
 		return err
@@ -220,7 +219,7 @@ func (s *sorter) close() {
 	if s != nil {
 		s.memory.release()
 		s.disk.close()
-		*s = sorter{memory: s.memory, width: s.width}
+		*s = sorter{memory: s.memory, width: s.width, rows: rowList{width: s.width}}
 	}
 }
 

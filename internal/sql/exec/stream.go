@@ -17,22 +17,38 @@ import (
 
 // scan is also given the Filter directly above it, or nil.
 func scan(n *plan.Scan, above *plan.Filter) operator {
-	read := func(env *expr.Env, yield func() error) error { return n.Table.Read(env, n, yield) }
 	if table, ok := n.Table.(plan.Preparer); ok {
-		read = table.Prepare(n)
+		return sifted(table, n, test{})
 	}
+	read := func(env *expr.Env, yield func() error) error { return n.Table.Read(env, n, yield) }
 	if table, ok := n.Table.(plan.Screener); ok && above != nil {
 		read = table.Screen(n, above.Conditions)
 	}
 	return func(x *execution, yield func() error) error {
 		return read(x.Env, func() error {
-			x.Examined++
-			if err := x.step(); err != nil {
+			if err := x.examine(); err != nil {
 				return err
 			}
 			return yield()
 		})
 	}
+}
+
+// sifted is a scan together with the filter above it, which the table applies before it has decoded the whole row.
+func sifted(table plan.Preparer, n *plan.Scan, t test) operator {
+	read := table.Prepare(n, plan.Sieve{Reads: readsOf(t.conditions), Passes: func(env *expr.Env) (bool, error) {
+		x := env.Executor.(*execution)
+		if err := x.examine(); err != nil {
+			return false, err
+		}
+		return t.passes(x)
+	}})
+	return func(x *execution, yield func() error) error { return read(x.Env, yield) }
+}
+
+func (x *execution) examine() error {
+	x.Examined++
+	return x.step()
 }
 
 func assign(x *execution, ids columns, values []expr.Expr) (err error) {

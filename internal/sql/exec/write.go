@@ -3,7 +3,6 @@ package exec
 import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/write"
 )
@@ -44,9 +43,4 @@ func (m writeMemory) Release(bytes int64) {
 	}
 }
 
-func (writeMemory) RowBytes(boxed []any) (bytes int64) {
-	for _, v := range boxed {
-		bytes += rowBytes([]value.Value{row.Unbox(v)})
-	}
-	return bytes
-}
+func (writeMemory) RowBytes(row value.Row) int64 { return rowBytes(row) }

@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
@@ -60,6 +61,8 @@ type Buffer struct {
 	options  Options
 	memory   *workmem.Account
 	reserved workmem.Reservation // the bytes in Batch
+	spare    []sqltypes.Value    // room for more of its rows
+	text     value.Arena         // of their values
 }
 
 // NewBuffer returns a buffer on which Begin or AddAll must be called first.
@@ -116,60 +119,105 @@ func (o *Buffer) AddResultSets(ctx *sql.Context, r procedure.Result) error {
 
 // AddResults adds the row that a plan has just yielded.
 func (o *Buffer) AddResults(env *expr.Env, results []plan.Result) error {
-	boxed, err := RowOf(env, results)
-	if err != nil {
-		return err
+	if !o.options.WireOnly {
+		boxed, err := RowOf(env, results)
+		if err != nil {
+			return err
+		}
+		return o.add(env, boxed)
 	}
-	return o.add(env, boxed)
+	var few [8]value.Value
+	values := few[:0]
+	for _, result := range results {
+		values = append(values, env.Columns[result.Value.ID])
+	}
+	return o.encode(env, values)
 }
 
-// RowOf returns the row that a plan has just yielded.
+// RowOf returns the row that a plan has just yielded. It borrows nothing from a page.
 func RowOf(env *expr.Env, results []plan.Result) (_ sql.Row, err error) {
 	boxed := make(sql.Row, len(results))
 	for i := 0; i < len(results) && err == nil; i++ {
-		boxed[i], err = row.Box(env.Ctx, results[i].Value.T, env.Columns[results[i].Value.ID])
+		v := env.Columns[results[i].Value.ID]
+		if v.MayPin() {
+			v = v.Clone()
+		}
+		boxed[i], err = row.Box(env.Ctx, results[i].Value.T, v)
 	}
 	return boxed, err
 }
 
 // add keeps the row that it is given.
-func (o *Buffer) add(env *expr.Env, boxed sql.Row) error {
-	err := o.encode(env, boxed)
+func (o *Buffer) add(env *expr.Env, boxed sql.Row) (err error) {
+	for i := 0; i < len(boxed) && err == nil; i++ {
+		boxed[i], err = sql.UnwrapAny(env.Ctx, boxed[i])
+	}
+	if err == nil {
+		err = o.encode(env, row.UnboxAll(boxed))
+	}
 	if !o.options.WireOnly {
 		o.Batch.Rows = append(o.Batch.Rows, boxed)
 	}
 	return err
 }
 
-// encode fetches a row's large values, while its transaction is there to read them, and adds it in the wire's form.
-func (o *Buffer) encode(env *expr.Env, boxed sql.Row) error {
+// encode adds a row in the wire's form. It fetches the large values, while their transaction is there to read them.
+func (o *Buffer) encode(env *expr.Env, values []value.Value) (err error) {
 	const wireBytes = 24
 	if err := o.makeRoom(env.Ctx); err != nil {
 		return err
 	}
-	values := make([]sqltypes.Value, len(boxed))
+	printed := o.newRow(len(values))
 	for i, column := range o.Batch.Schema {
-		var err error
-		if boxed[i], err = sql.UnwrapAny(env.Ctx, boxed[i]); err == nil {
-			err = o.reserved.Add(env.Ctx, wireBytes+expr.BoxedBytes(boxed[i]))
+		v := values[i]
+		if row.IsLarge(v) {
+			v, err = row.Stored(env.Ctx, v)
 		}
-		if err == nil && boxed[i] != nil && !o.options.Unencoded {
-			values[i], err = expr.Encode(env, row.Unbox(boxed[i]), column.Type)
-			if field := o.Batch.Wire.Fields[i]; !sqltypes.IsFloat(field.Type) { // see ShowFloats
-				values[i] = padded(values[i], field)
-			}
+		if err == nil {
+			err = o.reserved.Add(env.Ctx, wireBytes+expr.ValueBytes(v))
+		}
+		if err == nil && !v.IsNull() && !o.options.Unencoded {
+			printed[i], err = o.print(env, v, column.Type, o.Batch.Wire.Fields[i])
 		}
 		if err != nil {
 			return err
 		}
 		if o.options.Hashed {
-			o.Digest.addValue(values[i])
+			o.Digest.addValue(printed[i])
 		}
 	}
 	if !o.options.Unencoded {
-		o.Batch.Wire.Rows = append(o.Batch.Wire.Rows, values)
+		o.Batch.Wire.Rows = append(o.Batch.Wire.Rows, printed)
 	}
 	return nil
+}
+
+// newRow allocates for as many rows as the batch has already, and so ever more seldom.
+func (o *Buffer) newRow(width int) (printed []sqltypes.Value) {
+	const mostValuesAtOnce = 1024
+	if len(o.spare) < width {
+		o.spare = make([]sqltypes.Value, max(width, min(width*len(o.Batch.Wire.Rows), mostValuesAtOnce)))
+	}
+	printed, o.spare = o.spare[:width:width], o.spare[width:]
+	return printed
+}
+
+// print returns a value in the form of the text protocol. Its bytes are the buffer's own, unless they are many.
+func (o *Buffer) print(env *expr.Env, v value.Value, t sql.Type, field *querypb.Field) (printed sqltypes.Value, err error) {
+	if code := t.Type(); v.Form() < value.FormBytes && !sqltypes.IsText(code) && code != sqltypes.Enum && code != sqltypes.Set {
+		var room [40]byte
+		text := expr.AppendScalar(room[:0], v, t)
+		printed = sqltypes.MakeTrusted(code, append(o.text.Reserve(len(text)), text...))
+	} else {
+		if v.MayPin() {
+			v = o.text.Keep(v)
+		}
+		printed, err = expr.Encode(env, v, t)
+	}
+	if !sqltypes.IsFloat(field.Type) { // see ShowFloats
+		printed = padded(printed, field)
+	}
+	return printed, err
 }
 
 func padded(v sqltypes.Value, field *querypb.Field) sqltypes.Value {
@@ -219,6 +267,7 @@ func (o *Buffer) makeRoom(ctx *sql.Context) error {
 		}
 	}
 	o.Batch = &Result{Schema: o.Batch.Schema, Wire: sqltypes.Result{Fields: o.Batch.Wire.Fields}}
+	o.spare, o.text = nil, value.Arena{}
 	o.reserved.Release()
 	o.memory.NoteSent()
 	return nil

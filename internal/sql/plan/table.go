@@ -28,8 +28,14 @@ type Table interface {
 
 // Preparer is a Table that can do ahead of time the work that all reads of a scan have in common.
 type Preparer interface {
-	// Prepare returns Read for a scan that will not change any more. Sessions share the result.
-	Prepare(scan *Scan) func(env *expr.Env, yield func() error) error
+	// Prepare returns Read for a scan that will not change any more. It yields only the rows that pass the sieve. Sessions share the result.
+	Prepare(scan *Scan, sieve Sieve) func(env *expr.Env, yield func() error) error
+}
+
+// Sieve is what decides on each row of a scan. The table need not decode the row's other columns unless it passes.
+type Sieve struct {
+	Reads  ColumnSet
+	Passes func(env *expr.Env) (bool, error)
 }
 
 // Screener is a Table that can spare itself work if it knows the conditions of the Filter directly above a scan.

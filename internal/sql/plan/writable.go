@@ -5,6 +5,7 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -36,20 +37,20 @@ type Writer interface {
 
 	// Convert returns a value as a column stores it. If the value does not fit, it returns the nearest
 	// that does, and a misfit that names the row by its number.
-	Convert(ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error)
+	Convert(ordinal int, v value.Value, from sql.Type, rowNumber int) (_ value.Value, misfit, err error)
 	// Stamp sets the columns that are ON UPDATE CURRENT_TIMESTAMP, unless they have changed or were assigned to.
-	Stamp(old, row sql.Row, assigned []Set)
+	Stamp(old, row value.Row, assigned []Set)
 	// Generate computes the generated columns. It goes on after a misfit, and returns the first.
 	// If notes is set, it gives one for each DECIMAL that it rounds.
-	Generate(row sql.Row, rowNumber int, notes bool) (misfit, err error)
+	Generate(row value.Row, rowNumber int, notes bool) (misfit, err error)
 	// Regenerate is Generate for a changed row. What reads no changed or assigned column is neither judged nor noted.
-	Regenerate(old, row sql.Row, assigned func(ordinal int) bool, rowNumber int) (misfit, err error)
+	Regenerate(old, row value.Row, assigned func(ordinal int) bool, rowNumber int) (misfit, err error)
 	// Reserve takes count consecutive AUTO_INCREMENT numbers, all above a given one.
 	Reserve(count int, above uint64) (Numbers, error)
 
 	// Insert and Update return a *Duplicate if another row has one of the unique keys.
-	Insert(row sql.Row) error
-	Update(old StoredRow, row sql.Row) error
+	Insert(row value.Row) error
+	Update(old StoredRow, row value.Row) error
 	// Incremented may follow an Update. It says that the statement used some columns of the old row only to add exact numbers to them.
 	Incremented(key []byte, counters txn.Parts)
 	// TakesFrom precedes an Update whose success tells that an unsigned integer was at least some amount.
@@ -82,11 +83,11 @@ type BulkWriter interface {
 type StoredRow struct {
 	Key    []byte
 	Stored kv.Value
-	Values sql.Row
+	Values value.Row
 }
 
 // Change is a row before and after a write. Either may be nil.
-type Change struct{ Old, New sql.Row }
+type Change struct{ Old, New value.Row }
 
 // Numbers is First, First+Step and so on, up to Last.
 type Numbers struct{ First, Step, Last uint64 }
@@ -111,5 +112,5 @@ type Moment struct {
 type Triggers interface {
 	Has(at Moment) bool
 	// Fire runs those of one moment. They may change row, which like old may be nil.
-	Fire(ctx *sql.Context, at Moment, old, row sql.Row) error
+	Fire(ctx *sql.Context, at Moment, old, row value.Row) error
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // WriteKind is the verb of a write.
@@ -87,7 +88,7 @@ type Field struct {
 type Literals interface {
 	Len() int
 	// Each uses its slices again for the next row.
-	Each(ctx *sql.Context, visit func(values []any, types []sql.Type) error) error
+	Each(ctx *sql.Context, visit func(values []value.Value, types []sql.Type) error) error
 }
 
 // File is the client's file in a LOAD DATA LOCAL.

@@ -14,8 +14,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/value"
 )
 
-// Box and Unbox are the bridge between value.Value and go-mysql-server's boxed values, so that the statement path can
-// move over one operator at a time. They go when the last one has moved. Neither changes the zone of a TIMESTAMP.
+// Box and Unbox are the bridge between value.Value and go-mysql-server's boxed values, which variables, routines,
+// some functions and the bounds of searches still use. Neither changes the zone of a TIMESTAMP.
 
 // Unbox returns the Value of a boxed one. It borrows the bytes of a string, which nobody modifies, and fetches nothing.
 // The form follows the Go type, so the caller converts a boxed integer whose sign is not that of its SQL type.
@@ -43,8 +43,6 @@ func Unbox(v any) value.Value {
 		return value.Text(v)
 	case []byte:
 		return value.Bytes(v)
-	case *Unparsed:
-		return value.Bytes(v.stored)
 	case interface{ blob() *large }:
 		return value.InBlob(v.blob().ref, v.blob())
 	case types.JSONDocument:
@@ -73,7 +71,7 @@ func (d boxedDocument) Stored(ctx context.Context) ([]byte, error) {
 	return formatJSON(ctx, d.JSONWrapper)
 }
 
-// Box returns a value in the Go type that a Decoder gives to a column of type t. It borrows the bytes of a string.
+// Box returns a value in the Go type that go-mysql-server has for type t. It borrows the bytes of a string.
 // It fails only if a document or a geometry is malformed.
 func Box(ctx context.Context, t sql.Type, v value.Value) (any, error) {
 	switch v.Form() {
@@ -110,6 +108,24 @@ func Box(ctx context.Context, t sql.Type, v value.Value) (any, error) {
 	return v.Bytes(), nil
 }
 
+// BoxFetched is Box, but reads a large value.
+func BoxFetched(ctx context.Context, t sql.Type, v value.Value) (any, error) {
+	boxed, err := Box(ctx, t, v)
+	if err != nil {
+		return nil, err
+	}
+	return sql.UnwrapAny(ctx, boxed)
+}
+
+// UnboxAll is Unbox for a row.
+func UnboxAll(boxed []any) value.Row {
+	r := make(value.Row, len(boxed))
+	for i, v := range boxed {
+		r[i] = Unbox(v)
+	}
+	return r
+}
+
 // boxInteger takes a wider Go type than the kind's if it must.
 func boxInteger(k kind, v value.Value) any {
 	if units, _, ok := v.Scaled(); ok && k != unknown && k <= kindUint64 && (units >= 0 || k < kindUint8) {
@@ -132,7 +148,10 @@ func largeOf(v value.Value) *large {
 	if l, ok := blob.Source.(*large); ok {
 		return l
 	}
-	return &large{ref: blob.Ref, blobs: blob.Source, fetch: blob.Read}
+	if blob.Memo.Load() == nil {
+		blob.Memo.CompareAndSwap(nil, &large{ref: blob.Ref, blobs: blob.Source, fetch: blob.Read})
+	}
+	return blob.Memo.Load().(*large)
 }
 
 // Fetch reads a value of FormBlob, once the session has room for it.

@@ -6,21 +6,20 @@ import (
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 func TestExtrapolate(t *testing.T) {
-	f, _ := formatOf(t, Column{ID: 1, Type: types.Int64}, Column{ID: 2, Type: types.LongText}, Column{ID: 3, Type: types.Int64})
+	f := Format{{ID: 1, Type: bigint}, {ID: 2, Type: longText}, {ID: 3, Type: bigint}}
 	var blobs memoryBlobs
 	stored := func(r sql.Row) kv.Value {
 		if r == nil {
 			return nil
 		}
 		blobs.data = nil // so that equal rows have equal references
-		return mustEncode(t, f, r, nil, &blobs)
+		return mustEncode(t, f, UnboxAll(r), nil, &blobs)
 	}
 	row := func(a int64, text any, b int64) sql.Row { return sql.Row{a, text, b} }
 	large := strings.Repeat("x", field.MaxInlineBytes+1)

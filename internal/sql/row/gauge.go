@@ -1,21 +1,20 @@
 package row
 
 import (
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Gauge reads an integer or a decimal column of stored rows, as a count of the units of its last digit.
-type Gauge struct{ column *Column }
+type Gauge struct{ column *column }
 
 // Gauge returns that of a column.
-func (f *Format) Gauge(ordinal int) Gauge { return Gauge{&f.columns[ordinal]} }
+func (f Format) Gauge(ordinal int) Gauge { return Gauge{(*column)(&f[ordinal])} }
 
 // Exponent returns the power of ten that a unit is.
 func (g Gauge) Exponent() int32 {
-	if t, ok := g.column.Type.(sql.DecimalType); ok {
-		return -int32(t.Scale())
+	if g.column.Type.Kind == value.KindDecimal {
+		return -int32(g.column.Type.Scale)
 	}
 	return 0
 }

@@ -74,7 +74,13 @@ func sameDocument(ctx context.Context, a, b any) bool {
 			return true
 		}
 	}
-	return sameBytes(ctx, types.JSONDocument{Val: a}, types.JSONDocument{Val: b})
+	return formattedAlike(ctx, a, b)
+}
+
+func formattedAlike(ctx context.Context, a, b any) bool {
+	x, errX := formatJSON(ctx, types.JSONDocument{Val: a})
+	y, errY := formatJSON(ctx, types.JSONDocument{Val: b})
+	return errX == nil && errY == nil && bytes.Equal(x, y)
 }
 
 // exactInFloat is the first integer whose successor a float64 cannot hold. Below it, a whole float64 stands for an integer.

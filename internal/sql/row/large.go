@@ -52,10 +52,6 @@ type large struct {
 	recent atomic.Pointer[weak.Pointer[[]byte]]
 }
 
-func (k kind) fromBlob(ref base.BlobRef, blobs Blobs) any {
-	return k.wrap(&large{ref: ref, blobs: blobs, fetch: blobs.BlobReader(ref)})
-}
-
 func (k kind) wrap(l *large) any {
 	switch k {
 	case kindString:
@@ -64,13 +60,6 @@ func (k kind) wrap(l *large) any {
 		return largeJSON{l}
 	}
 	return largeBytes{l}
-}
-
-func asLarge(v any) *large {
-	if v, ok := v.(interface{ blob() *large }); ok {
-		return v.blob()
-	}
-	return nil
 }
 
 func (l *large) blob() *large { return l }

@@ -4,23 +4,23 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 // Rebase returns after, with each column in a set of ordinals changed by as much as current differs from before. Those are
 // integers or decimals. It returns nil if a value is NULL or beyond its type's room, or if the sum has not the sign that it has in after.
 // Within those bounds no sum overflows, is clamped or is rounded the other way.
-func (f *Format) Rebase(ordinals uint64, before, after, current kv.Value, room func(sql.Type) float64) kv.Value {
+func (f Format) Rebase(ordinals uint64, before, after, current kv.Value, room func(ordinal int) float64) kv.Value {
 	data := after.Data()
 	for ; ordinals != 0; ordinals &= ordinals - 1 {
-		c := &f.columns[bits.TrailingZeros64(ordinals)]
+		ordinal := bits.TrailingZeros64(ordinals)
+		c := (*column)(&f[ordinal])
 		was, became, is := c.counterIn(before.Data()), c.counterIn(data), c.counterIn(current.Data())
 		sum := became
 		sum.units += is.units - was.units
-		limit := min(room(c.Type)*math.Pow10(-int(sum.exponent)), 1<<60)
+		limit := min(room(ordinal)*math.Pow10(-int(sum.exponent)), 1<<60)
 		for _, n := range []counter{was, became, is, sum} {
 			if n.end == 0 || n.exponent != sum.exponent || math.Abs(float64(n.units)) > limit {
 				return nil
@@ -34,6 +34,8 @@ func (f *Format) Rebase(ordinals uint64, before, after, current kv.Value, room f
 	return kv.NewValue(data, after.Blobs()...)
 }
 
+type column value.StoredColumn
+
 // counter is a number of units of a power of ten, and where its field is in a row. The zero counter is none.
 type counter struct {
 	units      int64
@@ -41,7 +43,7 @@ type counter struct {
 	start, end int
 }
 
-func (c *Column) counterIn(data []byte) counter {
+func (c *column) counterIn(data []byte) counter {
 	for start := 0; ; {
 		f, size := field.Read(data[start:])
 		n := counter{units: f.Number, start: start, end: start + size}
@@ -49,9 +51,9 @@ func (c *Column) counterIn(data []byte) counter {
 		case size == 0:
 			return counter{}
 		case f.ID() != uint64(c.ID):
-		case f.Wire() == field.Number && (c.kind != kindUint64 || f.Number >= 0):
+		case f.Wire() == field.Number && (c.Type.Form() != value.FormUint || f.Number >= 0):
 			return n
-		case f.Wire() == field.Bytes && c.kind == kindDecimal:
+		case f.Wire() == field.Bytes && c.Type.Kind == value.KindDecimal:
 			return n.ofDecimal(f.Bytes(data[:n.end]))
 		}
 		start = n.end
@@ -66,8 +68,8 @@ func (n counter) ofDecimal(stored []byte) counter {
 	return n
 }
 
-func (c *Column) appendCounter(dst []byte, n counter) []byte {
-	if c.kind != kindDecimal {
+func (c *column) appendCounter(dst []byte, n counter) []byte {
+	if c.Type.Kind != value.KindDecimal {
 		return field.AppendNumber(dst, c.ID, n.units)
 	}
 	return field.AppendUnits(dst, c.ID, n.units, n.exponent)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -14,8 +15,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/partial"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
@@ -31,42 +36,41 @@ func (m *memoryBlobs) BlobReader(ref base.BlobRef) base.ChunkReader {
 	return func(_ context.Context, c base.Chunks) ([]byte, error) { return c.Of(m.data[ref.ID.Number]), nil }
 }
 
+var (
+	bigint   = value.Type{Kind: value.KindInt, Bits: 64}
+	longText = value.Type{Kind: value.KindText}
+)
+
 var samples = []struct {
 	sql.Type
-	value any
+	stored value.Type
+	value  any
 }{
-	{types.Int8, int8(-128)}, {types.Int16, int16(-1)}, {types.Int24, int32(1 << 22)}, {types.Int64, int64(math.MinInt64)},
-	{types.Uint8, uint8(255)}, {types.Uint16, uint16(65535)}, {types.Uint32, uint32(math.MaxUint32)}, {types.Uint64, uint64(math.MaxUint64)},
-	{types.Float32, float32(-0.1)}, {types.Float64, math.MaxFloat64}, {types.InternalDecimalType, apd.New(-1500, -3)},
-	{types.DatetimeMaxPrecision, time.Date(1000, 1, 2, 3, 4, 5, 6000, time.UTC)}, {types.Date, types.ZeroTime}, {types.Time, types.Timespan(-1)},
-	{types.LongText, ""}, {types.LongText, nil}, {types.LongText, strings.Repeat("é", 100)}, {types.LongBlob, []byte{0, 0xff}},
-	{types.JSON, types.JSONDocument{Val: []any{int64(1<<62 + 1), uint64(math.MaxUint64), 0.1, "\"\\\n\x01<"}}},
-	{types.GeometryType{}, types.LineString{Points: []types.Point{{X: 1}, {Y: 2}}}},
+	{types.Int8, bigint, int8(-128)}, {types.Int16, bigint, int16(-1)}, {types.Int24, bigint, int32(1 << 22)}, {types.Int64, bigint, int64(math.MinInt64)},
+	{types.Uint8, value.Type{Kind: value.KindBit}, uint8(255)}, {types.Uint16, value.Type{Kind: value.KindEnum}, uint16(65535)},
+	{types.Uint32, value.Type{Kind: value.KindSet}, uint32(math.MaxUint32)},
+	{types.Uint64, value.Type{Kind: value.KindInt, Unsigned: true}, uint64(math.MaxUint64)},
+	{types.Float32, value.Type{Kind: value.KindFloat}, float32(-0.1)}, {types.Float64, value.Type{Kind: value.KindDouble}, math.MaxFloat64},
+	{types.InternalDecimalType, value.Type{Kind: value.KindDecimal}, apd.New(-1500, -3)},
+	{types.InternalDecimalType, value.Type{Kind: value.KindDecimal}, apd.New(math.MinInt64, -3)},
+	{types.DatetimeMaxPrecision, value.Type{Kind: value.KindDatetime}, time.Date(1000, 1, 2, 3, 4, 5, 6000, time.UTC)},
+	{types.Date, value.Type{Kind: value.KindDate}, types.ZeroTime}, {types.Time, value.Type{Kind: value.KindTime}, types.Timespan(-1)},
+	{types.LongText, longText, ""}, {types.LongText, longText, nil}, {types.LongText, longText, strings.Repeat("é", 100)},
+	{types.LongBlob, value.Type{Kind: value.KindBlob}, []byte{0, 0xff}},
+	{types.JSON, value.Type{Kind: value.KindJSON}, types.JSONDocument{Val: []any{int64(1<<62 + 1), uint64(math.MaxUint64), 0.1, "\"\\\n\x01<"}}},
+	{types.GeometryType{}, value.Type{Kind: value.KindGeometry}, types.LineString{Points: []types.Point{{X: 1}, {Y: 2}}}},
 }
 
-func formatOf(t testing.TB, columns ...Column) (*Format, *Decoder) {
-	f, err := NewFormat(columns)
-	if err != nil {
-		t.Fatal(err)
-	}
-	all := make([]int, len(columns))
-	for i := range all {
-		all[i] = i
-	}
-	return f, f.Decoder(all)
-}
-
-func encodeSamples(t testing.TB) (kv.Value, *Decoder) {
-	var columns []Column
-	var r sql.Row
+func encodeSamples(t testing.TB) (kv.Value, Format) {
+	var f Format
+	var r value.Row
 	for i, s := range samples {
-		columns, r = append(columns, Column{ID: ColumnID(3 * i), Type: s.Type}), append(r, s.value)
+		f, r = append(f, value.StoredColumn{ID: ColumnID(3 * i), Type: s.stored}), append(r, Unbox(s.value))
 	}
-	f, d := formatOf(t, columns...)
-	return mustEncode(t, f, r, nil, nil), d
+	return mustEncode(t, f, r, nil, nil), f
 }
 
-func mustEncode(t testing.TB, f *Format, r sql.Row, held []base.BlobRef, up Uploader) kv.Value {
+func mustEncode(t testing.TB, f Format, r value.Row, held []base.BlobRef, up Uploader) kv.Value {
 	stored, err := f.Encode(t.Context(), r, held, up)
 	if err != nil {
 		t.Fatal(err)
@@ -74,63 +78,92 @@ func mustEncode(t testing.TB, f *Format, r sql.Row, held []base.BlobRef, up Uplo
 	return stored
 }
 
-func mustDecode(t testing.TB, d *Decoder, stored kv.Value, blobs Blobs) sql.Row {
-	r, err := d.Decode(t.Context(), stored.Data(), stored.Blobs(), blobs)
-	if err != nil {
+func mustDecode(t testing.TB, f Format, stored kv.Value, blobs Blobs) value.Row {
+	r := make(value.Row, len(f))
+	if err := f.Whole().Decode(r, stored, blobs); err != nil {
 		t.Fatal(err)
 	}
 	return r
 }
 
 func TestEveryKindComesBack(t *testing.T) {
-	stored, d := encodeSamples(t)
-	for i, got := range mustDecode(t, d, stored, nil) {
-		if order, err := samples[i].Compare(t.Context(), got, samples[i].value); err != nil || order != 0 || !Same(t.Context(), got, samples[i].value) {
+	stored, f := encodeSamples(t)
+	for i, v := range mustDecode(t, f, stored, nil) {
+		got, err := Box(t.Context(), samples[i].Type, v)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if order, err := samples[i].Compare(t.Context(), got, samples[i].value); err != nil || order != 0 || !Same(t.Context(), v, Unbox(samples[i].value)) {
 			t.Errorf("%s: %#v came back as %#v (%v)", samples[i].Type, samples[i].value, got, err)
 		}
 	}
 }
 
+func TestEveryKindComesBackFromASpill(t *testing.T) {
+	var packer Packer
+	var blobs memoryBlobs
+	ref, _ := blobs.Upload(t.Context(), []byte("large"))
+	members := []any{nil, true, false, "text", 0.5, int64(-1), uint64(7), int8(3), WholeDouble(1), map[string]any{"a": []any{}},
+		document.Typed{Type: document.Decimal, Value: apd.New(150, -2)}}
+	values := value.Row{value.InBlob(ref, &blobs), value.Time(time.Unix(1e9, 0).In(value.SecondPass)), value.Time(partial.Date(1961, 0, 0)), Document(members)}
+	for _, s := range samples {
+		values = append(values, Unbox(s.value))
+	}
+	for _, v := range values {
+		packed := packer.Append(nil, v)
+		in := codec.NewReader(packed)
+		got := packer.Read(in)
+		clear(packed) // as a merge reads its next block into the same memory
+		want, isDocument := DocumentOf(v)
+		root, _ := DocumentOf(got)
+		if in.Finish() != nil || !reflect.DeepEqual(root, want) || !isDocument && !value.Identical(got, v) {
+			t.Errorf("%v came back as %v, with the document %#v", v, got, root)
+		}
+	}
+}
+
 func TestFillIsForRowsOlderThanTheColumn(t *testing.T) {
-	first, added := Column{ID: 1, Type: types.Int64}, Column{ID: 2, Type: types.LongText}
-	before, _ := formatOf(t, first)
-	during, _ := formatOf(t, added)
-	added.Fill, _ = during.AppendField(t.Context(), nil, 0, "fill")
-	after, d := formatOf(t, added, first)
-	if r := mustDecode(t, d, mustEncode(t, before, sql.Row{int64(7)}, nil, nil), nil); r[0] != "fill" || r[1] != int64(7) {
+	first, added := value.StoredColumn{ID: 1, Type: bigint}, value.StoredColumn{ID: 2, Type: longText}
+	added.Fill = added.AppendField(nil, value.Text("fill"))
+	before, after := Format{first}, Format{added, first}
+	if r := mustDecode(t, after, mustEncode(t, before, value.Row{value.Int(7)}, nil, nil), nil); r[0].Text() != "fill" || r[1].Int() != 7 {
 		t.Errorf("old row: %v", r)
 	}
-	if r := mustDecode(t, d, mustEncode(t, after, sql.Row{nil, nil}, nil, nil), nil); r[0] != nil || r[1] != nil {
+	if r := mustDecode(t, after, mustEncode(t, after, make(value.Row, 2), nil, nil), nil); !r[0].IsNull() || !r[1].IsNull() {
 		t.Errorf("row of NULLs: %v", r)
 	}
 }
 
 func TestOnlyAHeldBlobIsReused(t *testing.T) {
-	f, d := formatOf(t, Column{ID: 1, Type: types.LongBlob})
+	f := Format{{ID: 1, Type: longText}}
 	var here, there memoryBlobs
-	ours := mustEncode(t, f, sql.Row{bytes.Repeat([]byte("a"), field.MaxInlineBytes+1)}, nil, &here)
-	theirs := mustEncode(t, f, sql.Row{bytes.Repeat([]byte("b"), field.MaxInlineBytes+1)}, nil, &there)
-	mustEncode(t, f, mustDecode(t, d, ours, &here), ours.Blobs(), &here)
+	ours := mustEncode(t, f, value.Row{value.Bytes(bytes.Repeat([]byte("a"), field.MaxInlineBytes+1))}, nil, &here)
+	theirs := mustEncode(t, f, value.Row{value.Bytes(bytes.Repeat([]byte("b"), field.MaxInlineBytes+1))}, nil, &there)
+	mustEncode(t, f, mustDecode(t, f, ours, &here), ours.Blobs(), &here)
 	if len(here.data) != 1 {
 		t.Error("a held blob was uploaded again")
 	}
-	mustEncode(t, f, mustDecode(t, d, ours, &here), nil, &here)
+	mustEncode(t, f, mustDecode(t, f, ours, &here), nil, &here)
 	if len(here.data) != 2 {
 		t.Error("a blob that nothing holds was reused")
 	}
-	mustEncode(t, f, mustDecode(t, d, theirs, &there), ours.Blobs(), &here)
+	mustEncode(t, f, mustDecode(t, f, theirs, &there), ours.Blobs(), &here)
 	if len(here.data) != 3 || here.data[2][0] != 'b' {
 		t.Error("another database's blob was taken for ours, which has the same ID and size")
 	}
-	if _, err := f.Encode(t.Context(), sql.Row{make([]byte, MaxValueBytes+1)}, nil, &here); !errors.Is(err, base.ErrTooLarge) {
+	if _, err := f.Encode(t.Context(), value.Row{value.Bytes(make([]byte, MaxValueBytes+1))}, nil, &here); !errors.Is(err, base.ErrTooLarge) {
 		t.Errorf("oversized value: %v", err)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	stored, d := encodeSamples(f)
+	stored, format := encodeSamples(f)
 	f.Add(stored.Data())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		d.Decode(t.Context(), data, []base.BlobRef{{}}, &memoryBlobs{})
+		r := make(value.Row, len(format))
+		format.Whole().Decode(r, kv.NewValue(data, base.BlobRef{}), &memoryBlobs{})
+		for i, v := range r {
+			Box(t.Context(), samples[i].Type, v)
+		}
 	})
 }

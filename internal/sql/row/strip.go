@@ -7,12 +7,13 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 // Strip returns a stored row without the fields of the columns that f lacks, and without their blobs.
 // It returns nil if there are none. It reads no blob, and the other fields keep their bytes.
-func (f *Format) Strip(stored kv.Value) (kv.Value, error) {
+func (f Format) Strip(stored kv.Value) (kv.Value, error) {
 	fields, refs := stored.Split()
 	var (
 		data     = make([]byte, 0, len(fields))
@@ -41,6 +42,6 @@ func (f *Format) Strip(stored kv.Value) (kv.Value, error) {
 	return kv.NewValue(data, blobs...), nil
 }
 
-func (f *Format) has(id uint64) bool {
-	return slices.ContainsFunc(f.columns, func(c Column) bool { return uint64(c.ID) == id })
+func (f Format) has(id uint64) bool {
+	return slices.ContainsFunc(f, func(c value.StoredColumn) bool { return uint64(c.ID) == id })
 }

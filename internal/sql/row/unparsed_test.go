@@ -9,10 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dolthub/go-mysql-server/sql/types"
-
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var awkwardTexts = []string{"", "a", "b", `"`, `\`, `a\"`, "},", "[", ": ", "é", "\x00", "a\x00", "\n", "<", "😀"}
@@ -54,7 +53,7 @@ func TestAPathFindsInTheTextWhatItFindsInTheDocument(t *testing.T) {
 			t.Fatal(spelled, err)
 		}
 		var packer Packer // as if it had been spilled
-		stored := packer.Read(codec.NewReader(packer.Append(nil, &Unparsed{stored: text}))).(*Unparsed)
+		stored := UnparsedOf(Searchable(packer.Read(codec.NewReader(packer.Append(nil, Searchable(value.Bytes(text)))))))
 		for range 10 { // after which it has been parsed
 			var got []any
 			part, rest, found, err := stored.Narrow(t.Context(), path)
@@ -107,8 +106,7 @@ func TestDocumentsAreTheSameJustIfTheirStoredFormsAre(t *testing.T) {
 	}
 	for _, a := range docs {
 		for _, b := range docs {
-			x, y := types.JSONDocument{Val: a}, types.JSONDocument{Val: b}
-			if got := Same(t.Context(), x, y); got != sameBytes(t.Context(), x, y) {
+			if got := Same(t.Context(), Document(a), Document(b)); got != formattedAlike(t.Context(), a, b) {
 				t.Errorf("%#v and %#v: got %v", a, b, got)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -247,7 +248,7 @@ func (c *change) addColumn(ctx *sql.Context, to *layout, ordinal int) error {
 	case column.Generated != "" || column.AutoIncrement || byDefault != nil && variesByRow(byDefault):
 		c.rewrites = true
 	default:
-		r := make(sql.Row, len(to.schema))
+		r := make(value.Row, len(to.schema))
 		_, err := to.initialize(&expr.Env{Ctx: ctx}, r, ordinal, 1)
 		if err == nil {
 			r, err = to.conform(ctx, r)
@@ -258,7 +259,7 @@ func (c *change) addColumn(ctx *sql.Context, to *layout, ordinal int) error {
 		if err != nil {
 			return err
 		}
-		c.checks = c.checks || r[ordinal] == nil && !column.Nullable
+		c.checks = c.checks || r[ordinal].IsNull() && !column.Nullable
 		column.Fill, err = to.format.AppendField(ctx, nil, ordinal, r[ordinal])
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -57,7 +58,7 @@ func (l *layout) respelled(r *rules, ordinal int) func(value any) bool {
 }
 
 // mayHaveOtherKey reports whether the previous release may have given r's values another key in an index, or their key to other values.
-func (l *layout) mayHaveOtherKey(ix *index, r sql.Row) bool {
+func (l *layout) mayHaveOtherKey(ix *index, r value.Row) bool {
 	if !l.indexVirtual || !ix.isOrdinary() || !l.isUnconfirmed() {
 		return false
 	}
@@ -69,7 +70,7 @@ func (l *layout) mayHaveOtherKey(ix *index, r sql.Row) bool {
 			return true
 		}
 		respelled := l.respelled(bound, p.ordinal)
-		return respelled != nil && respelled(r[p.ordinal])
+		return respelled != nil && respelled(l.sought(nil, p.ordinal, r[p.ordinal]))
 	})
 }
 
@@ -99,13 +100,13 @@ func (s *reshaper) confirm(ctx *sql.Context, stored kv.Value, rowNumber int, blo
 	}
 	now, err := s.reshape(ctx, stored, rowNumber, blobs)
 	if err == nil {
-		now, err = l.format.Conform(ctx, now)
+		now, err = l.fit(ctx, now)
 	}
 	if err != nil {
 		return err
 	}
 	for _, i := range l.generatedColumns {
-		if isStored(l.schema[i]) && differ(ctx, was[i], now[i]) {
+		if isStored(l.schema[i]) && l.differ(ctx, i, was[i], now[i]) {
 			return errUnsupported("confirming column %s of table %s, as this release computes another value for row %d; rebuild it with %s",
 				l.schema[i].Name, l.def.Name, rowNumber, forceStatement(l.def))
 		}
@@ -115,7 +116,7 @@ func (s *reshaper) confirm(ctx *sql.Context, stored kv.Value, rowNumber int, blo
 
 // storedEntries returns the entries of a stored row, which is about to be changed. In an unconfirmed table another release
 // may have given one another key. The change is then refused, as it would leave that entry behind.
-func (w *writer) storedEntries(ctx *sql.Context, ix *index, r sql.Row, old storedRow) (entrySet, error) {
+func (w *writer) storedEntries(ctx *sql.Context, ix *index, r value.Row, old storedRow) (entrySet, error) {
 	entries, err := ix.entriesOf(ctx, r, old.key)
 	if err != nil || !w.indexVirtual || w.def.Semantics == version.LatestExpressions || !isOnVirtual(w.def, *ix.def) {
 		return entries, err

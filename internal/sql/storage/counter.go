@@ -14,7 +14,9 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sequence"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -94,19 +96,17 @@ func counterLimit(t sql.Type) uint64 {
 }
 
 // counterValue returns how far a value takes its column's counter.
-func counterValue(v any) uint64 {
-	switch v := v.(type) {
-	case nil:
-		return 0
-	case uint64:
-		return v
-	case int64:
-		return uint64(max(v, 0))
-	case int32:
-		return uint64(max(v, 0))
+func counterValue(v value.Value) uint64 {
+	switch v.Form() {
+	case value.FormUint:
+		return v.Uint()
+	case value.FormInt:
+		return uint64(max(v.Int(), 0))
+	case value.FormFloat:
+		n, _, _ := types.Int64.Convert(context.Background(), v.Float())
+		return counterValue(row.Unbox(n))
 	}
-	n, _, _ := types.Int64.Convert(context.Background(), v)
-	return counterValue(n)
+	return 0
 }
 
 // Reserve returns the same numbers when the statement is replayed, since the client has seen them.
@@ -156,13 +156,13 @@ func (l *layout) highestAutoValue(ctx *sql.Context, tx *txn.Txn) (highest uint64
 			break
 		}
 	}
-	err = each(tx.Scan(ctx, ix.span(), kv.Descending, txn.Access{Mode: txn.Share}), func(key []byte, value kv.Value) (err error) {
-		var r sql.Row
+	err = each(tx.Scan(ctx, ix.span(), kv.Descending, txn.Access{Mode: txn.Share}), func(key []byte, stored kv.Value) (err error) {
+		var r value.Row
 		if ix.isPrimary() {
-			r, err = decode(ctx, l.whole, value, tx)
+			r, err = l.decode(ctx, l.whole, stored, tx)
 		} else {
-			r = make(sql.Row, len(l.schema))
-			err = ix.decodeEntry(ctx, l.whole, r, key, value)
+			r = make(value.Row, len(l.schema))
+			err = ix.decodeEntry(ctx, l.whole, r, key, stored)
 		}
 		if err != nil {
 			return err

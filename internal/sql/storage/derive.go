@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqlmode"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn/job"
 )
@@ -66,7 +67,7 @@ func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
 
 // admitUnchanged judges a row that is not rewritten as a write of it by the statement's session
 // would be judged. inUTC is the row as its index entries are made from it.
-func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC sql.Row, rowNumber int) (err error) {
+func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC value.Row, rowNumber int) (err error) {
 	r := inUTC
 	if zone.Of(d.asWriter) != nil && (b.evaluatesChecks() || b.to.indexVirtual) {
 		if r, err = b.to.decodeWhole(d.asWriter, b.to.zone(d.asWriter), stored, d.blobs); err == nil {
@@ -82,7 +83,7 @@ func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC sql.Row, row
 				continue
 			}
 			env := &expr.Env{Ctx: d.asWriter}
-			misfit, err := b.to.generateIn(env, inUTC.Copy(), []int{p.ordinal}, rowNumber)
+			misfit, err := b.to.generateIn(env, slices.Clone(inUTC), []int{p.ordinal}, rowNumber)
 			isRebuilt := slices.ContainsFunc(b.from.def.Indexes, func(old catalog.Index) bool { return old.Name == ix.def.Name })
 			misfit = cmp.Or(misfit, expr.StrictError(env))
 			if isRebuilt || !sql.LoadSqlMode(d.asWriter).Strict() { // what a lenient write has kept must not stop a rebuild
@@ -98,7 +99,7 @@ func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC sql.Row, row
 
 // emitRow emits a row and all its index entries. locator is for a table with no primary key.
 // Large values may stay in the blobs held.
-func (d derivation) emitRow(l *layout, r sql.Row, locator []byte, held []base.BlobRef) error {
+func (d derivation) emitRow(l *layout, r value.Row, locator []byte, held []base.BlobRef) error {
 	r, err := l.conform(d.ctx, r)
 	if err == nil {
 		r, err = l.prepare(d.ctx, r)
@@ -124,7 +125,7 @@ func (d derivation) emitRow(l *layout, r sql.Row, locator []byte, held []base.Bl
 	return d.emitSecondaries(l.secondaries, r, e.Key)
 }
 
-func (d derivation) emitSecondaries(indexes []*index, r sql.Row, rowKey []byte) error {
+func (d derivation) emitSecondaries(indexes []*index, r value.Row, rowKey []byte) error {
 	for _, ix := range indexes {
 		entries, err := ix.newEntries(d.ctx, r, rowKey)
 		if err != nil {
@@ -236,7 +237,7 @@ func (d *Database) latest(ctx *sql.Context, key []byte) (kv.Value, error) {
 }
 
 // rowOfEntry returns the row that an entry was made from, or nil if that has changed or cannot be found.
-func (b *build) rowOfEntry(ctx *sql.Context, ix *index, e job.Entry) (r sql.Row) {
+func (b *build) rowOfEntry(ctx *sql.Context, ix *index, e job.Entry) (r value.Row) {
 	locator, _, err := ix.splitEntry(e.Key, e.Value)
 	if err != nil {
 		return nil
@@ -274,7 +275,7 @@ func (ix *index) coversItsParts() bool {
 
 // duplicateOf is duplicate for a caller that has only the entry, which may not show the values.
 func (ix *index) duplicateOf(ctx *sql.Context, e kv.Write, blobs row.Blobs) (err error) {
-	r := make(sql.Row, len(ix.table.schema))
+	r := make(value.Row, len(ix.table.schema))
 	switch {
 	case ix.isPrimary():
 		r, err = ix.table.decodeIndexed(ctx, e.Value, blobs)

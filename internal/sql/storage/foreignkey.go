@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -156,18 +157,18 @@ func (l *layout) indexOn(ordinals []int) (_ *index, order []int) {
 
 // applies reports whether r has a whole key, which the row that it replaces or becomes, if any, has not.
 // A change from 'a' to 'A' counts, though the two may be equal in their collation.
-func (ref *reference) applies(ctx *sql.Context, r, other sql.Row) bool {
-	if r == nil || slices.ContainsFunc(ref.own, func(i int) bool { return r[i] == nil }) {
+func (ref *reference) applies(ctx *sql.Context, r, other value.Row) bool {
+	if r == nil || slices.ContainsFunc(ref.own, func(i int) bool { return r[i].IsNull() }) {
 		return false
 	}
 	return other == nil || slices.ContainsFunc(ref.own, func(i int) bool { return !row.Same(ctx, r[i], other[i]) })
 }
 
 // searchValues returns the key that r has, as the other table's index holds it.
-func (w *tableWriter) searchValues(ref *reference, r sql.Row) []any {
+func (w *tableWriter) searchValues(ref *reference, r value.Row) []any {
 	values := make([]any, len(ref.order))
 	for i, at := range ref.order {
-		values[i] = r[ref.own[at]]
+		values[i] = w.sought(w.ctx, ref.own[at], r[ref.own[at]])
 		t, isTime := values[i].(time.Time)
 		if isTime && t.Year() > 0 && types.IsTimestampType(w.schema[ref.own[at]].Type) {
 			values[i] = w.zone.Instant(t)
@@ -177,14 +178,14 @@ func (w *tableWriter) searchValues(ref *reference, r sql.Row) []any {
 }
 
 // eachMatch visits the other table's rows that have r's key. It returns visit's error, unless that is errStop.
-func (w *tableWriter) eachMatch(ref *reference, r sql.Row, access txn.Access, visit func(rowKey []byte, stored kv.Value) error) error {
+func (w *tableWriter) eachMatch(ref *reference, r value.Row, access txn.Access, visit func(rowKey []byte, stored kv.Value) error) error {
 	values := w.searchValues(ref, r)
 	if !ref.neglected {
 		return ref.index.eachMatch(w.ctx, w.tx, values, access, visit)
 	}
 	l, view := ref.other.layout, w.tx.Freeze()
 	return each(view.Scan(w.ctx, l.primary.span(), kv.Ascending, access), func(key []byte, stored kv.Value) error {
-		other, err := decode(w.ctx, l.whole, stored, w.tx)
+		other, err := l.decode(w.ctx, l.whole, stored, w.tx)
 		if err != nil {
 			return err
 		}
@@ -196,7 +197,7 @@ func (w *tableWriter) eachMatch(ref *reference, r sql.Row, access txn.Access, vi
 }
 
 // hasMatch reports whether the other table has a row with r's key.
-func (w *tableWriter) hasMatch(ref *reference, r sql.Row) (found bool, err error) {
+func (w *tableWriter) hasMatch(ref *reference, r value.Row) (found bool, err error) {
 	if ref.other == nil {
 		return false, nil
 	}
@@ -215,7 +216,7 @@ func (w *tableWriter) hasMatch(ref *reference, r sql.Row) (found bool, err error
 }
 
 // checkParents is for a row that has been written in place of before, which is nil if it is new.
-func (w *tableWriter) checkParents(before, r sql.Row) error {
+func (w *tableWriter) checkParents(before, r value.Row) error {
 	for _, ref := range w.parents {
 		if !ref.applies(w.ctx, r, before) && !w.hidesNewKey(ref, r, before) {
 			continue
@@ -269,7 +270,7 @@ func (ref *reference) action(change *cascade) string {
 }
 
 // followChildren deals with the rows that refer to old, which is to become r or, if that is nil, to be deleted.
-func (w *tableWriter) followChildren(old, r sql.Row, cause *cascade, wanted consequences) error {
+func (w *tableWriter) followChildren(old, r value.Row, cause *cascade, wanted consequences) error {
 	if len(w.children) == 0 {
 		return nil
 	}
@@ -309,7 +310,7 @@ func (w *tableWriter) followChildren(old, r sql.Row, cause *cascade, wanted cons
 	return nil
 }
 
-func (w *tableWriter) restrict(ref *reference, old sql.Row) error {
+func (w *tableWriter) restrict(ref *reference, old value.Row) error {
 	found, err := w.hasMatch(ref, old)
 	if err == nil && found {
 		return ref.errHasChildren(w.database)
@@ -318,7 +319,7 @@ func (w *tableWriter) restrict(ref *reference, old sql.Row) error {
 }
 
 // refuseOwnChild comes before a row is deleted. InnoDB finds one that refers to itself among its children.
-func (w *tableWriter) refuseOwnChild(old sql.Row) error {
+func (w *tableWriter) refuseOwnChild(old value.Row) error {
 	for _, ref := range w.children {
 		if !ref.isSelfReference() || ref.action(&cascade{}) != "" || !ref.applies(w.ctx, old, nil) {
 			continue
@@ -341,14 +342,14 @@ func (w *tableWriter) fetchChild(ref *reference, key []byte) (child plan.StoredR
 		}
 	}
 	child, err = ref.writer.Fetch(key, false, 0)
-	if child.Values != nil && slices.ContainsFunc(ref.theirs, func(i int) bool { return child.Values[i] == nil }) {
+	if child.Values != nil && slices.ContainsFunc(ref.theirs, func(i int) bool { return child.Values[i].IsNull() }) {
 		child.Values = nil
 	}
 	return child, err
 }
 
 // changeChild fires no trigger, and leaves ON UPDATE CURRENT_TIMESTAMP alone, as in MySQL.
-func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old, r sql.Row, change *cascade) error {
+func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old, r value.Row, change *cascade) error {
 	child, err := w.fetchChild(ref, key)
 	if err != nil || child.Values == nil {
 		return err
@@ -367,17 +368,17 @@ func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old
 }
 
 // changedChild returns what an action makes of a child whose parent becomes r.
-func (w *tableWriter) changedChild(ref *reference, action string, child, r sql.Row) (_ sql.Row, err error) {
+func (w *tableWriter) changedChild(ref *reference, action string, child, r value.Row) (_ value.Row, err error) {
 	values := slices.Clone(child)
 	for at, i := range ref.theirs {
 		var misfit error
-		values[i] = nil
+		values[i] = value.Null
 		if action == cascadeAction {
 			values[i], misfit, err = ref.writer.Convert(i, r[ref.own[at]], w.schema[ref.own[at]].Type, 1)
 		}
 		if err != nil {
 			return nil, err
-		} else if misfit != nil || values[i] == nil && !ref.writer.schema[i].Nullable {
+		} else if misfit != nil || values[i].IsNull() && !ref.writer.schema[i].Nullable {
 			return nil, ref.errHasChildren(w.database)
 		}
 	}
@@ -390,7 +391,7 @@ func (w *tableWriter) changedChild(ref *reference, action string, child, r sql.R
 		return nil, cmp.Or(err, misfit)
 	}
 	// Release 0.1.0 allowed these actions on a generated column, whose expression has now undone them.
-	if ref.writer.generatesAny(ref.theirs) && !slices.ContainsFunc(ref.theirs, func(i int) bool { return values[i] == nil }) {
+	if ref.writer.generatesAny(ref.theirs) && !slices.ContainsFunc(ref.theirs, func(i int) bool { return values[i].IsNull() }) {
 		if action == setNullAction {
 			return nil, ref.errHasChildren(w.database)
 		} else if err := w.keepChild(ref, r, values); err != nil {
@@ -402,7 +403,7 @@ func (w *tableWriter) changedChild(ref *reference, action string, child, r sql.R
 
 // generateAfter is Generate for a cascade to some columns. It keeps the stored values that do not
 // depend on those, as InnoDB does, since they may have been computed in another time zone.
-func (w *tableWriter) generateAfter(r sql.Row, changed []int) (misfit, err error) {
+func (w *tableWriter) generateAfter(r value.Row, changed []int) (misfit, err error) {
 	if len(w.generatedColumns) == 0 {
 		return nil, nil
 	}
@@ -430,7 +431,7 @@ func (w *tableWriter) generateAfter(r sql.Row, changed []int) (misfit, err error
 
 // keepChild fails unless a search for the children of parent would find child. The conversion
 // to the child's types may have rounded, padded or trimmed the key, and none of those is a misfit.
-func (w *tableWriter) keepChild(ref *reference, parent, child sql.Row) error {
+func (w *tableWriter) keepChild(ref *reference, parent, child value.Row) error {
 	stored, err := ref.writer.conform(w.ctx, child)
 	if err != nil {
 		return err

@@ -12,7 +12,9 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/fulltext"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // fullText is an inverted index. A row has an entry for each different word of its parts:
@@ -37,23 +39,22 @@ func newFullText(ix *index) (indexKind, error) {
 	return fullText{ix, fulltext.SplitterFor(text.Collation())}, nil
 }
 
-func (k fullText) texts(ctx *sql.Context, r sql.Row) (texts []string, err error) {
+func (k fullText) texts(ctx *sql.Context, r value.Row) (texts []string, err error) {
 	texts = make([]string, len(k.parts))
 	for i, p := range k.parts {
-		switch v := r[p.ordinal].(type) {
-		case nil:
-		case string:
-			texts[i] = v
-		default:
-			if texts[i], err = expr.TextBoxed(&expr.Env{Ctx: ctx}, v, k.table.schema[p.ordinal].Type); err != nil {
-				return nil, err
-			}
+		if r[p.ordinal].IsNull() {
+			continue
 		}
+		v, err := row.Stored(ctx, r[p.ordinal])
+		if err != nil {
+			return nil, err
+		}
+		texts[i] = v.Text()
 	}
 	return texts, nil
 }
 
-func (k fullText) entries(ctx *sql.Context, r sql.Row, locator []byte) (s entrySet, _ error) {
+func (k fullText) entries(ctx *sql.Context, r value.Row, locator []byte) (s entrySet, _ error) {
 	texts, err := k.texts(ctx, r)
 	if err != nil {
 		return s, err
@@ -86,7 +87,7 @@ func (k fullText) entries(ctx *sql.Context, r sql.Row, locator []byte) (s entryS
 
 func (fullText) describe(planned *plan.Index) { planned.Kind = plan.FullText }
 
-func (fullText) admit(*sql.Context, sql.Row) error { return nil }
+func (fullText) admit(*sql.Context, value.Row) error { return nil }
 
 func (k fullText) split(key []byte, value kv.Value) (word, locator []byte, count uint32, _ error) {
 	word, locator = sortkey.Cut(key[len(k.prefix):])
@@ -108,13 +109,13 @@ func (k fullText) parse(env *expr.Env, p plan.Point) (*fulltext.Query, error) {
 	return expr.ParseSearch(env, k.splitter, p.Value, p.Mode)
 }
 
-func (k fullText) reaches(ctx *sql.Context, s selection, r sql.Row, _ []byte) (bool, error) {
+func (k fullText) reaches(ctx *sql.Context, s selection, r value.Row, _ []byte) (bool, error) {
 	e := s.query.NewEvidence()
 	err := k.read(ctx, e, r)
 	return err == nil && e.Matches(), err
 }
 
-func (k fullText) read(ctx *sql.Context, e *fulltext.Evidence, r sql.Row) error {
+func (k fullText) read(ctx *sql.Context, e *fulltext.Evidence, r value.Row) error {
 	texts, err := k.texts(ctx, r)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/job"
 )
@@ -68,14 +69,14 @@ func errHasTriggers(table string) error {
 	return sqlerr.Unsupported.New("Table '%s' has triggers, which an import would not fire; create them afterwards", table)
 }
 
-func (c *chunkWriter) Insert(r sql.Row) error {
+func (c *chunkWriter) Insert(r value.Row) error {
 	if err := c.check(nil, r); err != nil {
 		return err
 	}
 	return c.add(r)
 }
 
-func (c *chunkWriter) add(r sql.Row) error {
+func (c *chunkWriter) add(r value.Row) error {
 	if c.chunk.Rows == 1<<originRowBits-1 || c.chunk.Bytes() > maxChunkBytes {
 		return fmt.Errorf("a chunk of an import is %w: the limit is %d MiB", base.ErrTooLarge, maxChunkBytes>>20)
 	}
@@ -143,8 +144,8 @@ func errOnlyInserts() error {
 func (c *chunkWriter) Fetch([]byte, bool, txn.Parts) (plan.StoredRow, error) {
 	return plan.StoredRow{}, errOnlyInserts()
 }
-func (c *chunkWriter) Update(plan.StoredRow, sql.Row) error { return errOnlyInserts() }
-func (c *chunkWriter) Delete(plan.StoredRow) error          { return errOnlyInserts() }
-func (c *chunkWriter) DeleteAll() (int, error)              { return 0, errOnlyInserts() }
-func (c *chunkWriter) Truncate() error                      { return errOnlyInserts() }
-func (c *chunkWriter) Prefetch([]plan.Change) error         { return nil }
+func (c *chunkWriter) Update(plan.StoredRow, value.Row) error { return errOnlyInserts() }
+func (c *chunkWriter) Delete(plan.StoredRow) error            { return errOnlyInserts() }
+func (c *chunkWriter) DeleteAll() (int, error)                { return 0, errOnlyInserts() }
+func (c *chunkWriter) Truncate() error                        { return errOnlyInserts() }
+func (c *chunkWriter) Prefetch([]plan.Change) error           { return nil }

@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/inbound"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -71,7 +72,7 @@ func (a *applier) reached(ends []inbound.Position) inbound.Position {
 
 // changeFromBelow changes a row's children, and then makes it r or, if that is nil, deletes it. The rows with the keys
 // above are waiting for it, and are passed over if the cascade comes round to them. The source has checked the restrictions.
-func (a *applier) changeFromBelow(w *tableWriter, old plan.StoredRow, r sql.Row, above [][]byte) error {
+func (a *applier) changeFromBelow(w *tableWriter, old plan.StoredRow, r value.Row, above [][]byte) error {
 	above = append(above, old.Key)
 	for _, ref := range w.children {
 		action := ref.action(&cascade{table: w.table, updates: r != nil})
@@ -101,7 +102,7 @@ func (a *applier) changeFromBelow(w *tableWriter, old plan.StoredRow, r sql.Row,
 	return w.Update(old, r)
 }
 
-func (a *applier) changeChildFromBelow(w *tableWriter, ref *reference, action string, key []byte, parent sql.Row, above [][]byte) error {
+func (a *applier) changeChildFromBelow(w *tableWriter, ref *reference, action string, key []byte, parent value.Row, above [][]byte) error {
 	if a.tx.WrittenBytes() > a.mostBytes {
 		return errEnoughWritten
 	}
@@ -109,7 +110,7 @@ func (a *applier) changeChildFromBelow(w *tableWriter, ref *reference, action st
 	if err = cmp.Or(err, expr.Proceed(w.ctx)); err != nil || child.Values == nil {
 		return err
 	}
-	var values sql.Row
+	var values value.Row
 	if parent != nil || action == setNullAction {
 		values, err = w.changedChild(ref, action, child.Values, parent)
 		// One that has gone from 'a' to 'A' in an earlier step is found again.

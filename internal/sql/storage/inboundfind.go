@@ -4,18 +4,19 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
 // find returns the row that an old image stands for, or one without Values. Like a MySQL replica, it goes by the
 // primary key. In a table that has none, it takes any row with all the image's values: by an index, or else by a scan.
-func (a *applier) find(w *imageWriter, image sql.Row) (plan.StoredRow, error) {
+func (a *applier) find(w *imageWriter, image value.Row) (plan.StoredRow, error) {
 	if !w.keyless() {
 		key, _, err := w.primary.key(w.ctx, image, 0)
 		if err != nil {
@@ -30,7 +31,7 @@ func (a *applier) find(w *imageWriter, image sql.Row) (plan.StoredRow, error) {
 	for _, ix := range w.byRank { // the unique ones come first
 		var values []any
 		for _, p := range ix.parts {
-			values = append(values, image[p.ordinal])
+			values = append(values, w.sought(w.ctx, p.ordinal, image[p.ordinal]))
 		}
 		if !slices.Contains(values, nil) {
 			return w.findByIndex(ix, values, digest)
@@ -46,11 +47,17 @@ func (a *applier) find(w *imageWriter, image sql.Row) (plan.StoredRow, error) {
 
 type rowDigest = xxh3.Uint128
 
-func (w *imageWriter) digestOf(r sql.Row) (_ rowDigest, err error) {
+func (w *imageWriter) digestOf(r value.Row) (_ rowDigest, err error) {
 	var fields []byte
 	for i := 0; i < len(r) && err == nil; i++ {
-		if !w.schema[i].Virtual {
-			fields, err = w.format.AppendField(w.ctx, fields, i, r[i])
+		v := r[i]
+		if w.format[i].Type.Kind == value.KindJSON && !v.IsNull() && !row.IsLarge(v) { // which an earlier release may have spelled otherwise
+			var root any
+			root, err = row.Parse(w.ctx, v)
+			v = row.Document(root)
+		}
+		if !w.schema[i].Virtual && err == nil {
+			fields, err = w.format.AppendField(w.ctx, fields, i, v)
 		}
 	}
 	return xxh3.Hash128(fields), err
@@ -92,7 +99,7 @@ func (a *applier) findByScan(w *imageWriter) error {
 	}
 	w.candidates = map[rowDigest][][]byte{}
 	return each(w.tx.Scan(w.ctx, w.primary.span(), kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
-		r, err := decode(w.ctx, w.whole, stored, w.tx)
+		r, err := w.decode(w.ctx, w.whole, stored, w.tx)
 		if err != nil {
 			return err
 		}

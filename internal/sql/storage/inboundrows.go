@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -185,7 +185,7 @@ func (a *applier) apply(w *imageWriter, c plan.Change) error {
 }
 
 // hasLostParent reports whether a cascade would have deleted a row. A DELETE that names both tables logs the row even so, after its parent.
-func (w *imageWriter) hasLostParent(image sql.Row) (bool, error) {
+func (w *imageWriter) hasLostParent(image value.Row) (bool, error) {
 	for _, ref := range w.unchecked {
 		if ref.OnDelete != cascadeAction || !ref.applies(w.ctx, image, nil) {
 			continue
@@ -215,8 +215,8 @@ func (a *applier) prefetch() error {
 }
 
 // readImage keeps the source's stored generated values, which may depend on the time zone of whoever wrote them.
-func (w *imageWriter) readImage(r *codec.Reader, columns int) (_ sql.Row, err error) {
-	image := make(sql.Row, len(w.schema))
+func (w *imageWriter) readImage(r *codec.Reader, columns int) (_ value.Row, err error) {
+	image := make(value.Row, len(w.schema))
 	for _, i := range w.logged {
 		v := inbound.ReadValue(r)
 		if r.Err() != nil {
@@ -237,32 +237,32 @@ func (w *imageWriter) readImage(r *codec.Reader, columns int) (_ sql.Row, err er
 }
 
 // valueOf returns a value as a column stores it, or fails if that would change it.
-func (w *imageWriter) valueOf(ordinal int, v inbound.Value) (any, error) {
-	var given any
+func (w *imageWriter) valueOf(ordinal int, v inbound.Value) (value.Value, error) {
+	var given value.Value
 	var from sql.Type
 	switch to := w.schema[ordinal].Type; {
 	case v.Kind == inbound.Float:
-		given, from = math.Float64frombits(v.Bits), types.Float64
+		given, from = value.Float(math.Float64frombits(v.Bits)), types.Float64
 	case v.Kind == inbound.Integer && types.IsEnum(to): // as its own type, since no other gives the member 0
-		given, from = uint16(v.Bits), to
+		given, from = value.Uint(uint64(uint16(v.Bits))), to
 	case v.Kind == inbound.Integer && sqltypes.IsSigned(to.Type()):
-		given, from = int64(v.Bits), types.Int64
+		given, from = value.Int(int64(v.Bits)), types.Int64
 	case v.Kind == inbound.Integer && sqltypes.IsUnsigned(to.Type()):
-		given, from = withoutSign(v.Bits, counterLimit(to)), types.Uint64
+		given, from = value.Uint(withoutSign(v.Bits, counterLimit(to))), types.Uint64
 	case v.Kind == inbound.Integer:
-		given, from = v.Bits, types.Uint64
+		given, from = value.Uint(v.Bits), types.Uint64
 	case types.IsJSON(to):
 		doc, err := row.ParseSentJSON(v.Bytes)
 		if err != nil {
-			return nil, errBadStep(fmt.Errorf("column %s: %w", w.schema[ordinal].Name, err))
+			return value.Null, errBadStep(fmt.Errorf("column %s: %w", w.schema[ordinal].Name, err))
 		}
-		given, from = doc, to
+		given, from = row.Document(doc.Val), to
 	case types.IsTextOnly(to) && readsAsUTF8(to.(sql.StringType).CharacterSet(), v.Bytes):
-		given, from = encodings.BytesToString(v.Bytes), types.LongText
+		given, from = value.Bytes(v.Bytes), types.LongText
 	case types.IsText(to) || types.IsGeometry(to):
-		given, from = slices.Clip(v.Bytes), types.LongBlob
+		given, from = value.Bytes(v.Bytes), types.LongBlob
 	default:
-		given, from = encodings.BytesToString(v.Bytes), types.LongText
+		given, from = value.Bytes(v.Bytes), types.LongText
 	}
 	stored, misfit, err := w.Convert(ordinal, given, from, 1)
 	return stored, cmp.Or(err, misfit)

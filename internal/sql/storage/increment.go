@@ -26,5 +26,5 @@ func (l *layout) Rebase(counters txn.Parts, before, after, current kv.Value) kv.
 	if !current.Exists() || !sameBlobs(before, current) {
 		return nil
 	}
-	return l.format.Rebase(counters, before, after, current, expr.Headroom)
+	return l.format.Rebase(counters, before, after, current, func(ordinal int) float64 { return expr.Headroom(l.schema[ordinal].Type) })
 }

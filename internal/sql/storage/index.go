@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // index maps rows to keys. A row's locator is its primary key's parts, or a
@@ -52,10 +53,10 @@ type index struct {
 }
 
 type part struct {
-	ordinal       int
-	prefix        int
-	sortkey.Codec               // orders values as they compare
-	stored        sortkey.Codec // makes the keys: the same, unless the index is loose
+	ordinal  int
+	prefix   int
+	keyCodec          // orders values as they compare
+	stored   keyCodec // makes the keys: the same, unless the index is loose
 }
 
 func newIndex(l *layout, def *catalog.Index) (_ *index, err error) {
@@ -66,23 +67,23 @@ func newIndex(l *layout, def *catalog.Index) (_ *index, err error) {
 			return nil, fmt.Errorf("index %s is on a column that does not exist", def.Name)
 		}
 		c := l.schema[i]
-		keyCodec, ok := sortkey.For(c.Type)
+		exact, ok := sortkey.For(c.Type)
 		if p.Elements != nil {
-			keyCodec, ok = sortkey.For(types.LongBlob)
+			exact, ok = sortkey.For(types.LongBlob)
 		}
 		if !ok {
 			return nil, errUnsupported("an index on column %s, which is of type %s", c.Name, c.Type)
 		}
-		stored := keyCodec
+		stored := exact
 		switch {
 		case def.WholeStrings, !def.IsOrdinary():
 		case def.Padded:
-			stored = keyCodec.ByCharacter()
+			stored = exact.ByCharacter()
 		default:
-			stored = keyCodec.Unpadded()
+			stored = exact.Unpadded()
 		}
 		ix.loose, ix.outdated = ix.loose || stored.Loose(), ix.outdated || stored.Outdated()
-		ix.parts = append(ix.parts, part{i, p.Prefix, keyCodec, stored})
+		ix.parts = append(ix.parts, part{i, p.Prefix, newKeyCodec(exact, l.format[i].Type), newKeyCodec(stored, l.format[i].Type)})
 		ix.prefixes = append(ix.prefixes, uint16(p.Prefix))
 	}
 	if !slices.ContainsFunc(ix.parts, func(p part) bool { return p.prefix > 0 }) {
@@ -117,15 +118,18 @@ func (ix *index) span() kv.Span   { return kv.Prefix(ix.prefix) }
 func (ix *index) coarse() bool { return ix.prefixes != nil || ix.loose || !ix.isOrdinary() }
 
 // key returns the prefix and the parts of r's key, and whether one of them is NULL.
-func (ix *index) key(ctx *sql.Context, r sql.Row, spareBytes int) (key []byte, hasNull bool, err error) {
+func (ix *index) key(ctx *sql.Context, r value.Row, spareBytes int) (key []byte, hasNull bool, err error) {
 	key = append(make([]byte, 0, len(ix.prefix)+10*len(ix.parts)+spareBytes), ix.prefix...)
-	hasNull = slices.ContainsFunc(ix.parts, func(p part) bool { return r[p.ordinal] == nil })
+	for i := range ix.parts {
+		hasNull = hasNull || r[ix.parts[i].ordinal].IsNull()
+	}
 	if ix.isTwin {
 		key, err = ix.appendCounted(ctx, key, r)
 		return key, hasNull, err
 	}
-	for _, p := range ix.parts {
-		if key, err = p.stored.Append(ctx, key, r[p.ordinal], p.prefix); err != nil {
+	for i := range ix.parts {
+		p := &ix.parts[i]
+		if key, err = p.stored.appendPart(ctx, key, r[p.ordinal], p.prefix); err != nil {
 			return nil, false, err
 		}
 	}
@@ -136,14 +140,19 @@ func (ix *index) key(ctx *sql.Context, r sql.Row, spareBytes int) (key []byte, h
 }
 
 // differs reports whether the parts of two rows are not stored alike.
-func (ix *index) differs(ctx *sql.Context, a, b sql.Row) bool {
-	return slices.ContainsFunc(ix.parts, func(p part) bool { return !row.Same(ctx, a[p.ordinal], b[p.ordinal]) })
+func (ix *index) differs(ctx *sql.Context, a, b value.Row) bool {
+	for i := range ix.parts {
+		if ordinal := ix.parts[i].ordinal; !row.Same(ctx, a[ordinal], b[ordinal]) {
+			return true
+		}
+	}
+	return false
 }
 
 // bareEntry is the value of most entries. It is shared: values are never modified.
 var bareEntry = kv.NewValue([]byte{0})
 
-func (ix *index) entry(ctx *sql.Context, r sql.Row, locator []byte) (indexEntry, error) {
+func (ix *index) entry(ctx *sql.Context, r value.Row, locator []byte) (indexEntry, error) {
 	key, hasNull, err := ix.key(ctx, r, len(locator))
 	if err != nil {
 		return indexEntry{}, err
@@ -189,34 +198,34 @@ func (ix *index) rowKey(key []byte, value kv.Value) ([]byte, error) {
 }
 
 // decodeEntry reads a row's covered columns into r.
-func (ix *index) decodeEntry(ctx *sql.Context, d *row.Decoder, r sql.Row, key []byte, value kv.Value) error {
-	locator, fields, err := ix.splitEntry(key, value)
-	if err == nil {
-		err = d.DecodeInto(ctx, r, fields, nil, nil)
-	}
+func (ix *index) decodeEntry(ctx *sql.Context, d *value.Decoder, r value.Row, key []byte, entry kv.Value) error {
+	locator, data, err := ix.splitEntry(key, entry)
 	if err != nil {
 		return err
 	}
+	fields := value.Fields{Data: data}
+	if err = d.Begin(r, &fields); err == nil {
+		err = d.Finish(r, &fields)
+	}
 	ix.decodeKey(d, r, key[len(ix.prefix):])
 	ix.table.primary.decodeKey(d, r, locator)
-	return nil
+	return row.Failed(ctx, err)
 }
 
-func (ix *index) decodeKey(d *row.Decoder, r sql.Row, rest []byte) {
-	for i, p := range ix.parts {
+func (ix *index) decodeKey(d *value.Decoder, r value.Row, rest []byte) {
+	for i := range ix.parts {
 		var encoded []byte
 		encoded, rest = sortkey.Cut(rest)
-		if p.Reversible() {
-			n, ok := sortkey.Integer(encoded)
-			d.SetInteger(r, ix.def.Parts[i].Column, n, !ok)
+		if ix.parts[i].Reversible() {
+			d.SetFromKey(r, ix.def.Parts[i].Column, encoded)
 		}
 	}
 }
 
 // duplicate returns MySQL's error for a row, as it is stored, that collides with another.
-func (ix *index) duplicate(ctx *sql.Context, r sql.Row) error {
+func (ix *index) duplicate(ctx *sql.Context, r value.Row) error {
 	if z := ix.table.zone(ctx); z != nil {
-		r = r.Copy()
+		r = slices.Clone(r)
 		show(z, ix.table.schema, r)
 	}
 	values := make([]string, len(ix.parts))
@@ -227,12 +236,12 @@ func (ix *index) duplicate(ctx *sql.Context, r sql.Row) error {
 }
 
 // quoteKeyPart reads no large value from the store.
-func quoteKeyPart(ctx *sql.Context, v any, t sql.Type, prefix int) string {
+func quoteKeyPart(ctx *sql.Context, v value.Value, t sql.Type, prefix int) string {
 	const longest = 64
-	if _, large := v.(sql.AnyWrapper); large {
+	if row.IsLarge(v) {
 		return "..."
 	}
-	text, _ := expr.TextBoxed(&expr.Env{Ctx: ctx}, v, t)
+	text, _ := expr.Text(&expr.Env{Ctx: ctx}, v, t)
 	length := min(cmp.Or(prefix, longest), longest)
 	if !types.IsBinaryType(t) && !types.IsBit(t) {
 		return fmt.Sprintf("%.*s", length, text)

@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -22,7 +24,7 @@ import (
 type regeneration struct {
 	*layout
 	env       *expr.Env
-	row       sql.Row // as the session sees it
+	row       value.Row // as the session sees it
 	rowNumber int
 	stale     bool
 	copies    bool   // see Alteration.Copies
@@ -46,14 +48,14 @@ func (g *regeneration) generate(ordinal int, intact bool, rounded func(int)) (mi
 			return nil, err
 		}
 	}
-	if misfit != nil && intact && !differ(g.env.Ctx, stored, g.row[ordinal]) {
+	if misfit != nil && intact && !g.differ(g.env.Ctx, ordinal, stored, g.row[ordinal]) {
 		return nil, err // a lenient write has stored this very value
 	}
 	return misfit, err
 }
 
 // keep gives the row the value that it had, unless that is wrong and any zone will correct it.
-func (g *regeneration) keep(ordinal int, stored any) (kept bool, _ error) {
+func (g *regeneration) keep(ordinal int, stored value.Value) (kept bool, _ error) {
 	bound, column := g.bound.Load(), g.schema[ordinal]
 	if !g.stale && g.copies && !bound.unrepeatable[ordinal] && !bound.ofToday[ordinal] {
 		return false, nil
@@ -64,7 +66,7 @@ func (g *regeneration) keep(ordinal int, stored any) (kept bool, _ error) {
 	stored, err := respell(g.env.Ctx, stored, bound.generated[ordinal].Type(), column.Type)
 	if err != nil {
 		return false, err
-	} else if g.ofFirst && stored != nil && g.mayHaveOtherDigits(ordinal) {
+	} else if g.ofFirst && !stored.IsNull() && g.mayHaveOtherDigits(ordinal) {
 		return false, errUnsupported("rebuilding column %s of table %s, as release 0.1.0 may have given row %d other digits than a new row would get, "+
 			"and it cannot be computed again; MODIFY it to be an ordinary column, which keeps its values", column.Name, g.def.Name, g.rowNumber)
 	} else if bound.unrepeatable[ordinal] || bound.ofToday[ordinal] {
@@ -90,15 +92,15 @@ func (g *regeneration) mayHaveOtherDigits(ordinal int) bool {
 
 // mayHaveIgnoredZone reports whether a value is what text with an offset gives in UTC, and not in every zone.
 // Release 0.1.0 read some such text in UTC whatever its writer's zone, so that value says nothing of the writer.
-func (g *regeneration) mayHaveIgnoredZone(ordinal int, stored any) bool {
+func (g *regeneration) mayHaveIgnoredZone(ordinal int, stored value.Value) bool {
 	inUTC, readText, ok := g.valueIn(nil, ordinal)
-	if !ok || !readText || differ(g.env.Ctx, stored, inUTC) {
+	if !ok || !readText || g.differ(g.env.Ctx, ordinal, stored, inUTC) {
 		return false
 	}
 	locations, offsets := writersLocations()
 	return slices.ContainsFunc(locations[:offsets], func(l *time.Location) bool {
 		v, _, ok := g.valueIn(zone.New(l, time.Time{}), ordinal)
-		return !ok || differ(g.env.Ctx, stored, v)
+		return !ok || g.differ(g.env.Ctx, ordinal, stored, v)
 	})
 }
 
@@ -111,12 +113,12 @@ func (g *regeneration) requireStatedZone(ordinal int) error {
 		"SET time_zone as the writers do, which is '+00:00' if they set none, and run %s", g.schema[ordinal].Name, g.def.Name, g.rowNumber, rebuildStatement(g.def))
 }
 
-func (g *regeneration) keepIfSomeZoneGives(ordinal int, stored any) (kept bool, _ error) {
+func (g *regeneration) keepIfSomeZoneGives(ordinal int, stored value.Value) (kept bool, _ error) {
 	bound, column := g.bound.Load(), g.schema[ordinal]
 	own, instants := zone.Of(g.env.Ctx), len(bound.instants[ordinal])
 	locations, offsets := writersLocations()
 	alike := instants > 0
-	var first any
+	var first value.Value
 	for i := range 1 + len(locations) {
 		z := own
 		if i > offsets && alike && instants == 1 {
@@ -125,7 +127,7 @@ func (g *regeneration) keepIfSomeZoneGives(ordinal int, stored any) (kept bool, 
 			z = zone.New(locations[i-1], time.Time{})
 		}
 		v, readText, ok := g.valueIn(z, ordinal)
-		if ok && !differ(g.env.Ctx, stored, v) {
+		if ok && !g.differ(g.env.Ctx, ordinal, stored, v) {
 			g.row[ordinal] = stored
 			return true, nil
 		} else if i == 0 {
@@ -135,7 +137,7 @@ func (g *regeneration) keepIfSomeZoneGives(ordinal int, stored any) (kept bool, 
 			instants++
 			alike = alike && types.IsTimestampType(column.Type)
 		}
-		alike = alike && ok && !differ(g.env.Ctx, first, v)
+		alike = alike && ok && !g.differ(g.env.Ctx, ordinal, first, v)
 	}
 	if alike {
 		return false, nil
@@ -146,12 +148,12 @@ func (g *regeneration) keepIfSomeZoneGives(ordinal int, stored any) (kept bool, 
 }
 
 // valueIn returns what a writer in a zone would store in a column, and whether that reads text with an offset.
-func (g *regeneration) valueIn(z *zone.Zone, ordinal int) (_ any, readText, ok bool) {
-	env, own, r := g.env.Quiet(), zone.Of(g.env.Ctx), g.row.Copy()
+func (g *regeneration) valueIn(z *zone.Zone, ordinal int) (_ value.Value, readText, ok bool) {
+	env, own, r := g.env.Quiet(), zone.Of(g.env.Ctx), slices.Clone(g.row)
 	env.AsIn = &expr.OtherZone{Zone: z}
 	move := func(i int, from, to *zone.Zone) {
-		if t, ok := r[i].(time.Time); ok && t.Year() > 0 && from != to && types.IsTimestampType(g.schema[i].Type) {
-			r[i] = to.Clock(from.Instant(t))
+		if r[i].Form() == value.FormDatetime && r[i].Time().Year() > 0 && from != to && types.IsTimestampType(g.schema[i].Type) {
+			r[i] = value.Time(to.Clock(from.Instant(r[i].Time())))
 		}
 	}
 	for i := range r {
@@ -162,26 +164,22 @@ func (g *regeneration) valueIn(z *zone.Zone, ordinal int) (_ any, readText, ok b
 	if err == nil {
 		clear(r[:ordinal]) // the others may not have their new types yet
 		clear(r[ordinal+1:])
-		r, err = g.format.Conform(env.Ctx, r)
+		r, err = g.fit(env.Ctx, r)
 	}
 	if err != nil {
-		return nil, false, false
+		return value.Null, false, false
 	}
 	return r[ordinal], env.ReadLocally, true
 }
 
 // respell takes away the time of day that release 0.1.0 gave a DATE in a column of text.
-func respell(ctx *sql.Context, stored any, from, to sql.Type) (any, error) {
+func respell(ctx *sql.Context, stored value.Value, from, to sql.Type) (value.Value, error) {
 	if !types.IsDateType(from) || !types.IsText(to) {
 		return stored, nil
 	}
-	const midnight = " 00:00:00"
-	v, err := sql.UnwrapAny(ctx, stored)
-	switch text := v.(type) {
-	case string:
-		return strings.TrimSuffix(text, midnight), err
-	case []byte:
-		return []byte(strings.TrimSuffix(string(text), midnight)), err
+	v, err := row.Stored(ctx, stored)
+	if v.Form() == value.FormBytes {
+		v = value.Text(strings.TrimSuffix(v.Text(), " 00:00:00"))
 	}
 	return v, err
 }

@@ -9,21 +9,22 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/fulltext"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // indexKind is what differs between kinds of index. Writes, builds, imports and checks know an index only by
 // the entries that it gives a row, and reads and estimates by the selection that it makes of a plan's ranges.
 type indexKind interface {
 	// entries returns what the index holds for a row. The same row always has the same entries.
-	entries(ctx *sql.Context, r sql.Row, locator []byte) (entrySet, error)
+	entries(ctx *sql.Context, r value.Row, locator []byte) (entrySet, error)
 	// describe completes what the optimiser is told of the index.
 	describe(*plan.Index)
 	// admit fails if a row cannot be added to the index.
-	admit(ctx *sql.Context, r sql.Row) error
+	admit(ctx *sql.Context, r value.Row) error
 	// find evaluates ranges.
 	find(env *expr.Env, ranges []plan.Range) (selection, error)
 	// reaches reports whether a read of a selection would come to a row, which has its indexed columns.
-	reaches(ctx *sql.Context, s selection, r sql.Row, rowKey []byte) (bool, error)
+	reaches(ctx *sql.Context, s selection, r value.Row, rowKey []byte) (bool, error)
 }
 
 // indexEntry is one key of a secondary index.
@@ -56,12 +57,12 @@ type selection struct {
 	query  *fulltext.Query // a full-text index has this instead
 }
 
-func (ix *index) entriesOf(ctx *sql.Context, r sql.Row, rowKey []byte) (entrySet, error) {
+func (ix *index) entriesOf(ctx *sql.Context, r value.Row, rowKey []byte) (entrySet, error) {
 	return ix.kind.entries(ctx, r, rowKey[len(ix.table.primary.prefix):])
 }
 
 // newEntries is entriesOf for a row that is being added.
-func (ix *index) newEntries(ctx *sql.Context, r sql.Row, rowKey []byte) (entrySet, error) {
+func (ix *index) newEntries(ctx *sql.Context, r value.Row, rowKey []byte) (entrySet, error) {
 	if err := ix.kind.admit(ctx, r); err != nil {
 		return entrySet{}, err
 	}
@@ -86,21 +87,21 @@ func (ix *index) isOrdinary() bool {
 // ordered is the ordinary kind. A row has one entry, whose key sorts as its parts do.
 type ordered struct{ *index }
 
-func (k ordered) entries(ctx *sql.Context, r sql.Row, locator []byte) (s entrySet, err error) {
+func (k ordered) entries(ctx *sql.Context, r value.Row, locator []byte) (s entrySet, err error) {
 	s.one[0], err = k.entry(ctx, r, locator)
 	return s, err
 }
 
 func (ordered) describe(*plan.Index) {}
 
-func (ordered) admit(*sql.Context, sql.Row) error { return nil }
+func (ordered) admit(*sql.Context, value.Row) error { return nil }
 
 func (k ordered) find(env *expr.Env, ranges []plan.Range) (s selection, err error) {
 	s.spans, err = k.spansOf(env, ranges)
 	return s, err
 }
 
-func (k ordered) reaches(ctx *sql.Context, s selection, r sql.Row, rowKey []byte) (bool, error) {
+func (k ordered) reaches(ctx *sql.Context, s selection, r value.Row, rowKey []byte) (bool, error) {
 	entries, err := k.entriesOf(ctx, r, rowKey)
 	if err != nil {
 		return false, err

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/subject"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -25,7 +26,7 @@ type layout struct {
 	database  string
 	schema    sql.Schema
 	collation sql.CollationID
-	format    *row.Format
+	format    row.Format
 
 	planned *plan.Schema // as the binder and the optimiser see it
 	bound   atomic.Pointer[rules]
@@ -35,14 +36,14 @@ type layout struct {
 	secondaries                      []*index // as in def, and then the twins
 	byRank                           []*index // the secondaries, in the order in which a write looks for a duplicate
 	guardKey                         []byte
-	bounds                           map[int]bounds // by column, for those that have any
+	bounds                           []bounds // by ordinal
 	hasTimestamp                     bool
 	generatedColumns, virtualColumns []int
 	auto                             int // the ordinal of the AUTO_INCREMENT column, or -1
 
-	whole        *row.Decoder // every column
-	indexed      *row.Decoder // full rows, with only what the secondary indexes need
-	indexVirtual bool         // some index needs a virtual column
+	whole        *value.Decoder // every column
+	indexed      *value.Decoder // full rows, with only what the secondary indexes need
+	indexVirtual bool           // some index needs a virtual column
 
 }
 
@@ -84,24 +85,19 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 }
 
 func (l *layout) addColumns() (err error) {
-	l.bounds = map[int]bounds{}
-	columns := make([]row.Column, len(l.def.Columns))
 	for i, c := range l.def.Columns {
 		typ, err := c.Type.SQL()
 		if err != nil {
 			return fmt.Errorf("column %s: %w", c.Name, err)
 		}
 		l.hasTimestamp = l.hasTimestamp || types.IsTimestampType(typ)
-		if b := boundsOf(c.Extra); b.text != "" {
-			l.bounds[i] = b
-		}
+		l.bounds = append(l.bounds, boundsOf(c.Extra))
 		if c.Generated != "" {
 			l.generatedColumns = append(l.generatedColumns, i)
 		}
 		if c.Virtual {
 			l.virtualColumns = append(l.virtualColumns, i)
 		}
-		columns[i] = row.Column{ID: c.ID, Type: typ, Virtual: c.Virtual, Fill: c.Fill}
 		l.schema = append(l.schema, &sql.Column{
 			Name: c.Name, Source: l.def.Name, DatabaseSource: l.database, Type: typ,
 			Nullable: c.Nullable, AutoIncrement: c.AutoIncrement, PrimaryKey: l.def.Indexes[0].Has(c.ID),
@@ -109,20 +105,20 @@ func (l *layout) addColumns() (err error) {
 			Virtual: c.Virtual, Hidden: c.Hidden, HiddenSystem: c.ForIndex, Comment: c.Comment, Extra: c.Extra,
 		})
 	}
-	l.format, err = row.NewFormat(columns)
+	l.format, err = l.def.Format()
 	return err
 }
 
 func (l *layout) addDecoders() {
-	all, indexed := make([]int, len(l.schema)), make([]int, len(l.schema))
+	indexed := make([]int, len(l.schema))
 	for i, c := range l.def.Columns {
-		all[i], indexed[i] = i, row.Skip
+		indexed[i] = value.Skip
 		if slices.ContainsFunc(l.def.Indexes, func(ix catalog.Index) bool { return ix.Has(c.ID) }) {
 			indexed[i] = i
 			l.indexVirtual = l.indexVirtual || c.Virtual
 		}
 	}
-	l.whole, l.indexed = l.format.Decoder(all), l.format.Decoder(indexed)
+	l.whole, l.indexed = l.format.Whole(), value.NewDecoder(l.format, indexed)
 	if l.indexVirtual {
 		l.indexed = l.whole
 	}
@@ -130,14 +126,18 @@ func (l *layout) addDecoders() {
 
 func (l *layout) keyless() bool { return len(l.primary.parts) == 0 }
 
-func decode(ctx *sql.Context, d *row.Decoder, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
-	data, refs := stored.Split()
-	return d.Decode(ctx, data, refs, blobs)
+// decode returns a row that has a place for every column, and the values of those that d reads. They borrow the stored bytes.
+func (l *layout) decode(ctx *sql.Context, d *value.Decoder, stored kv.Value, blobs row.Blobs) (value.Row, error) {
+	r := make(value.Row, len(l.format))
+	if err := d.Decode(r, stored, blobs); err != nil {
+		return nil, row.Failed(ctx, err)
+	}
+	return r, nil
 }
 
 // decodeIndexed returns as much of a row as its index entries are made from.
-func (l *layout) decodeIndexed(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
-	r, err := decode(ctx, l.indexed, stored, blobs)
+func (l *layout) decodeIndexed(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (value.Row, error) {
+	r, err := l.decode(ctx, l.indexed, stored, blobs)
 	if err == nil && l.indexVirtual {
 		err = l.generateVirtual(ctx, r)
 	}
@@ -145,8 +145,8 @@ func (l *layout) decodeIndexed(ctx *sql.Context, stored kv.Value, blobs row.Blob
 }
 
 // decodeWhole returns a row with its TIMESTAMPs as they are shown in a time zone, and its virtual columns computed by generateVirtual.
-func (l *layout) decodeWhole(ctx *sql.Context, z *zone.Zone, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
-	r, err := decode(ctx, l.whole, stored, blobs)
+func (l *layout) decodeWhole(ctx *sql.Context, z *zone.Zone, stored kv.Value, blobs row.Blobs) (value.Row, error) {
+	r, err := l.decode(ctx, l.whole, stored, blobs)
 	if err == nil && z != nil {
 		show(z, l.schema, r)
 	}
@@ -156,9 +156,9 @@ func (l *layout) decodeWhole(ctx *sql.Context, z *zone.Zone, stored kv.Value, bl
 	return r, err
 }
 
-func (l *layout) checkNulls(r sql.Row, virtualToo bool) error {
+func (l *layout) checkNulls(r value.Row, virtualToo bool) error {
 	for i, c := range l.schema {
-		if r[i] == nil && !c.Nullable && (virtualToo || !c.Virtual) {
+		if r[i].IsNull() && !c.Nullable && (virtualToo || !c.Virtual) {
 			return sqlerr.NotNull.New("Column '%s' cannot be null", c.Name)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/job"
 )
@@ -47,7 +48,7 @@ func (w *tableWriter) Loader(callsRoutines bool) (_ plan.Writer, done func()) {
 // Loader implements plan.BulkWriter. The file is one chunk of the client's own import.
 func (c *chunkWriter) Loader(bool) (_ plan.Writer, done func()) { return c, func() {} }
 
-func (l *loader) Insert(r sql.Row) error {
+func (l *loader) Insert(r value.Row) error {
 	err := l.Writer.Insert(r)
 	switch {
 	case err == nil && l.receiver != nil:
@@ -88,7 +89,7 @@ func (l *loader) obstacle() (string, error) {
 }
 
 // overflow moves the transaction's rows to an import, and then last, which the transaction has refused.
-func (l *loader) overflow(last sql.Row, refusal error) error {
+func (l *loader) overflow(last value.Row, refusal error) error {
 	w := l.table
 	written := w.tx.Freeze()
 	w.tx.RollbackTo(l.start)

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -65,13 +66,13 @@ func (l *layout) classify(r *rules) {
 func (r *rules) isUnkeyed(ordinal int) bool { return slices.Contains(r.unkeyed, ordinal) }
 
 // requireKeysAsSeen refuses a whole row whose key in a unique index would not be what the session sees.
-func (l *layout) requireKeysAsSeen(ctx *sql.Context, r sql.Row) error {
+func (l *layout) requireKeysAsSeen(ctx *sql.Context, r value.Row) error {
 	bound, err := l.rules(ctx)
 	if err != nil || len(bound.uniqueInUTC) == 0 || zone.Of(ctx) == nil {
 		return err
 	}
-	seen, keyed := r.Copy(), r.Copy()
-	for inUTC, copied := range map[bool]sql.Row{false: seen, true: keyed} {
+	seen, keyed := slices.Clone(r), slices.Clone(r)
+	for inUTC, copied := range map[bool]value.Row{false: seen, true: keyed} {
 		env := (&expr.Env{Ctx: ctx}).Quiet()
 		env.InUTC = inUTC
 		if _, err := l.generateIn(env, copied, l.generatedColumns, 0); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -67,7 +68,7 @@ func (ix *index) errOutdated(what string) error {
 }
 
 // equalIn reports whether two rows would be duplicates in an index, were it rebuilt.
-func (ix *index) equalIn(ctx *sql.Context, a, b sql.Row) (bool, error) {
+func (ix *index) equalIn(ctx *sql.Context, a, b value.Row) (bool, error) {
 	ours, err := ix.appendCounted(ctx, nil, a)
 	if err != nil {
 		return false, err
@@ -76,7 +77,7 @@ func (ix *index) equalIn(ctx *sql.Context, a, b sql.Row) (bool, error) {
 	return err == nil && bytes.Equal(ours, theirs), err
 }
 
-func (w *writer) equalsStored(ctx *sql.Context, ix *index, r sql.Row, stored kv.Value) (bool, error) {
+func (w *writer) equalsStored(ctx *sql.Context, ix *index, r value.Row, stored kv.Value) (bool, error) {
 	other, err := w.decodeIndexed(ctx, stored, w.tx)
 	if err != nil {
 		return false, err
@@ -85,7 +86,7 @@ func (w *writer) equalsStored(ctx *sql.Context, ix *index, r sql.Row, stored kv.
 }
 
 // claimLoosely fails if a row other than the one at ownKey has r's values in a unique index, under another key.
-func (w *writer) claimLoosely(ctx *sql.Context, ix *index, r sql.Row, ownKey []byte) (err error) {
+func (w *writer) claimLoosely(ctx *sql.Context, ix *index, r value.Row, ownKey []byte) (err error) {
 	if ix.twinless || w.mayHaveOtherKey(ix, r) {
 		return w.claimAmongAllRows(ctx, ix, r, ownKey)
 	} else if !ix.loose {
@@ -93,9 +94,11 @@ func (w *writer) claimLoosely(ctx *sql.Context, ix *index, r sql.Row, ownKey []b
 	}
 	values := make([]any, len(ix.parts))
 	for i, p := range ix.parts {
-		if values[i], err = p.counted(ctx, r); err != nil {
+		v, err := p.counted(ctx, r)
+		if err != nil {
 			return err
 		}
+		values[i] = w.sought(ctx, p.ordinal, v)
 	}
 	return ix.eachCandidate(ctx, w.tx, values, forWrite, func(candidate found) error {
 		if bytes.Equal(candidate.key, ownKey) {
@@ -112,7 +115,7 @@ func (w *writer) claimLoosely(ctx *sql.Context, ix *index, r sql.Row, ownKey []b
 // So may a twinless one, as it may not count such an accent.
 
 // claimIfRespelled is for a row that keeps its key in a unique index.
-func (w *writer) claimIfRespelled(ctx *sql.Context, ix *index, old storedRow, r sql.Row) error {
+func (w *writer) claimIfRespelled(ctx *sql.Context, ix *index, old storedRow, r value.Row) error {
 	if !ix.needsRebuild() {
 		return nil
 	}
@@ -124,7 +127,7 @@ func (w *writer) claimIfRespelled(ctx *sql.Context, ix *index, old storedRow, r 
 
 // keyTaken returns the error for a row whose key in a unique index is that of the row at existing.
 // It is no duplicate unless the values are equal, as REPLACE would delete the other row.
-func (w *writer) keyTaken(ctx *sql.Context, ix *index, r sql.Row, existing []byte) error {
+func (w *writer) keyTaken(ctx *sql.Context, ix *index, r value.Row, existing []byte) error {
 	if !ix.needsRebuild() && !w.mayHaveOtherKey(ix, r) {
 		return w.duplicate(ctx, ix, r, existing)
 	}
@@ -153,7 +156,7 @@ func (w *writer) holder(ctx *sql.Context, ix *index, key []byte) (kv.Value, erro
 
 // refuseEqualParent comes before a cascade from old, which is to become r or to be deleted. It fails if an outdated
 // unique index holds another parent that is equal to old, as the cascade would take that one's children too.
-func (w *tableWriter) refuseEqualParent(ref *reference, old, r sql.Row) error {
+func (w *tableWriter) refuseEqualParent(ref *reference, old, r value.Row) error {
 	if !w.isOutdated() {
 		return nil
 	}
@@ -164,7 +167,7 @@ func (w *tableWriter) refuseEqualParent(ref *reference, old, r sql.Row) error {
 	values := w.searchValues(&reference{own: ref.own, order: order}, old)
 	return ix.eachMatch(w.ctx, w.tx, values, txn.Access{}, func(_ []byte, stored kv.Value) error {
 		other, err := w.decodeIndexed(w.ctx, stored, w.tx)
-		isOther := func(than sql.Row) bool {
+		isOther := func(than value.Row) bool {
 			return than == nil || slices.ContainsFunc(ix.parts, func(p part) bool {
 				return p.stored.Outdated() && !row.Same(w.ctx, other[p.ordinal], than[p.ordinal])
 			})

@@ -11,8 +11,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // multiValued is an index of which one part is a JSON array. For each different element, a row has the entry that an ordinary
@@ -38,20 +38,20 @@ func (k multiValued) describe(planned *plan.Index) {
 	planned.Unique, planned.UniqueElements = false, k.def.Unique
 }
 
-func (k multiValued) entries(ctx *sql.Context, r sql.Row, locator []byte) (s entrySet, _ error) {
+func (k multiValued) entries(ctx *sql.Context, r value.Row, locator []byte) (s entrySet, _ error) {
 	ordinal := k.parts[k.at].ordinal
-	if r[ordinal] == nil {
+	if r[ordinal].IsNull() {
 		return s, nil
 	}
-	elements, err := expr.Elements(&expr.Env{Ctx: ctx}, row.Unbox(r[ordinal]))
+	elements, err := expr.Elements(&expr.Env{Ctx: ctx}, r[ordinal])
 	if k.def.CastElements {
 		elements = k.withCasts(ctx, elements)
 	}
-	r, memory := r.Copy(), gathering{ctx: ctx}
-	r[ordinal] = nil
+	r, memory := slices.Clone(r), gathering{ctx: ctx}
+	r[ordinal] = value.Null
 	for i := 0; i < max(len(elements), 1) && err == nil; i++ {
 		if i < len(elements) {
-			r[ordinal] = document.AppendKey(nil, elements[i])
+			r[ordinal] = value.Bytes(document.AppendKey(nil, elements[i]))
 		}
 		var e indexEntry
 		if e, err = k.entry(ctx, r, locator); err == nil {
@@ -82,12 +82,12 @@ var (
 	errElementNested    = sqlerr.Code{Number: 3908, State: "HY000"}
 )
 
-func (k multiValued) admit(ctx *sql.Context, r sql.Row) error {
+func (k multiValued) admit(ctx *sql.Context, r value.Row) error {
 	array, env := r[k.parts[k.at].ordinal], (&expr.Env{Ctx: ctx, InUTC: true}).Quiet()
-	if array == nil {
+	if array.IsNull() {
 		return nil
 	}
-	elements, err := expr.Elements(env, row.Unbox(array))
+	elements, err := expr.Elements(env, array)
 	for i := 0; i < len(elements) && err == nil; i++ {
 		err = k.admitElement(env, elements[i])
 	}
@@ -130,11 +130,11 @@ func (k multiValued) find(env *expr.Env, ranges []plan.Range) (selection, error)
 
 // elements is points for the part that is an array.
 func (p *keyPart) elements(env *expr.Env, point plan.Point) (set partSet, _ error) {
-	v, err := expr.EvalBoxed(env, point.Value)
-	if err != nil || v == nil {
+	v, err := point.Value.Eval(env)
+	if err != nil || v.IsNull() {
 		return nil, err
 	}
-	elements, err := expr.Elements(env, row.Unbox(v))
+	elements, err := expr.Elements(env, v)
 	if point.All && len(elements) == 0 {
 		return anyValue, err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/subject"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -157,7 +158,7 @@ func timeZoneOf(ctx *sql.Context) string {
 }
 
 // refuseKeptValues fails if the feed is on, and a cascade leaves a row with a stored value from another time zone. A replica would compute it in this one.
-func (w *tableWriter) refuseKeptValues(r sql.Row) error {
+func (w *tableWriter) refuseKeptValues(r value.Row) error {
 	if !slices.Contains(w.bound.Load().local, true) || isImporter(w.ctx) {
 		return nil
 	} else if wanted, err := w.db.wantsNotes(w.ctx, w.tx); !wanted {
@@ -211,7 +212,7 @@ func (w *writer) withVirtual(ctx *sql.Context, stored kv.Value) (kv.Value, error
 	}
 	r, err := w.decodeWhole(ctx, nil, stored, w.tx)
 	if err == nil {
-		r, err = w.format.Conform(ctx, r)
+		r, err = w.fit(ctx, r)
 	}
 	data, blobs := stored.Split()
 	data = slices.Clip(data)

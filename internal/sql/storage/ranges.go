@@ -284,8 +284,44 @@ func (ix *index) appendSpans(spans []indexSpan, f keyFilter, key []byte, parts [
 	return spans
 }
 
+// isOnePrefix reports whether some ranges stand for just the keys that begin with one value of each of the first parts.
+func (ix *index) isOnePrefix(ranges []plan.Range) bool {
+	if len(ranges) != 1 || ix.coarse() {
+		return false
+	}
+	r := &ranges[0]
+	for i, points := range r.Equal {
+		if i == len(ix.parts) || len(points) != 1 || points[0].MatchesNull || ix.keyParts[i].zoned {
+			return false
+		}
+	}
+	return len(r.Equal) > 0 && r.Skip == 0 && !r.IsBounded()
+}
+
+// prefixOf evaluates such a range. It returns false if no key can begin so.
+func (ix *index) prefixOf(env *expr.Env, r *plan.Range) (key []byte, possible bool, _ error) {
+	key = append(make([]byte, 0, len(ix.prefix)+10*len(r.Equal)), ix.prefix...)
+	for i, points := range r.Equal {
+		v, err := points[0].Value.Eval(env)
+		if err != nil {
+			return nil, false, err
+		}
+		if key, possible, err = ix.parts[i].appendEqualTo(env.Ctx, key, v, points[0].Value.Type()); !possible {
+			return nil, false, err
+		}
+	}
+	return key, true, nil
+}
+
 // spansOf evaluates ranges, and returns the stretches of the index that hold them, in order and apart.
 func (ix *index) spansOf(env *expr.Env, ranges []plan.Range) (spans []indexSpan, err error) {
+	if ix.isOnePrefix(ranges) && !ix.isOneKey(ranges) { // as for each outer row of most joins
+		key, possible, err := ix.prefixOf(env, &ranges[0])
+		if !possible {
+			return nil, err
+		}
+		return []indexSpan{{Span: kv.Prefix(key), exact: true}}, nil
+	}
 	var parts [8][]byte
 	for i := range ranges {
 		f, ok, err := ix.filterOf(env, &ranges[i], len(ranges))

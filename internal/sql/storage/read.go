@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -24,7 +23,11 @@ type reader struct {
 	paths  []accessPath
 	access txn.Access // the scan's, with the columns that it has no use for
 
-	decoder *row.Decoder       // of the stored columns, straight into expr.Env.Columns
+	sieve   plan.Sieve
+	sifts   bool // the sieve reads only columns that are ready once the decoder has begun
+	derives bool // it has more to do for a row than to decode it
+	first   expr.ColumnID
+	decoder *value.Decoder     // of the stored columns, straight into expr.Env.Columns from the first on
 	zoned   []expr.ColumnID    // those that are TIMESTAMPs
 	copies  [][2]expr.ColumnID // to and from, for a column that is asked for twice
 	virtual []plan.ScanColumn
@@ -38,6 +41,7 @@ type accessPath struct {
 	plan.Path
 	index     *index
 	needsRows bool // each entry leads to a row that must be read as well
+	covers    bool // each entry has all that is wanted of its row
 	point     bool // the path is one whole unique key
 }
 
@@ -50,40 +54,18 @@ func (p *accessPath) direction() kv.Direction {
 
 // Read implements plan.Table.
 func (t *Table) Read(env *expr.Env, scan *plan.Scan, yield func() error) error {
-	return t.newReader(scan).read(env, yield)
+	return t.newReader(scan, plan.Sieve{Passes: func(*expr.Env) (bool, error) { return true, nil }}).read(env, yield)
 }
 
 // Prepare implements plan.Preparer.
-func (t *Table) Prepare(scan *plan.Scan) func(*expr.Env, func() error) error {
-	return t.newReader(scan).read
+func (t *Table) Prepare(scan *plan.Scan, sieve plan.Sieve) func(*expr.Env, func() error) error {
+	return t.newReader(scan, sieve).read
 }
 
-func (t *Table) newReader(scan *plan.Scan) *reader {
+func (t *Table) newReader(scan *plan.Scan, sieve plan.Sieve) *reader {
 	l := t.layout
-	r := &reader{table: t, scan: scan, paths: l.accessPaths(scan)}
-	var ordinals []int // by ColumnID, from the scan's first
-	var first expr.ColumnID
-	if len(scan.Columns) > 0 {
-		first = slices.MinFunc(scan.Columns, func(a, b plan.ScanColumn) int { return cmp.Compare(a.ID, b.ID) }).ID
-	}
-	for _, c := range scan.Columns {
-		column := l.schema[c.Ordinal]
-		r.readsComputed = r.readsComputed || column.Generated != nil && slices.ContainsFunc(l.schema, isStored)
-		switch earlier := slices.Index(ordinals, c.Ordinal); {
-		case column.Virtual:
-			r.virtual = append(r.virtual, c)
-		case earlier >= 0:
-			r.copies = append(r.copies, [2]expr.ColumnID{c.ID, first + expr.ColumnID(earlier)})
-		default:
-			for len(ordinals) <= int(c.ID-first) {
-				ordinals = append(ordinals, row.Skip)
-			}
-			ordinals[c.ID-first] = c.Ordinal
-			if types.IsTimestampType(column.Type) {
-				r.zoned = append(r.zoned, c.ID)
-			}
-		}
-	}
+	r := &reader{table: t, scan: scan, sieve: sieve, paths: l.accessPaths(scan)}
+	r.addDecoder()
 	r.access = scan.Access
 	if r.virtual == nil && len(r.paths) == 1 { // or it decodes other columns than the scan's
 		r.access.Unused = txn.AllParts
@@ -94,12 +76,43 @@ func (t *Table) newReader(scan *plan.Scan) *reader {
 			r.access.Ignored = r.access.Unused // it does not even decode them
 		}
 	}
-	r.decoder = l.format.DecoderFrom(int(first), ordinals)
 	for _, path := range r.paths {
 		isGenerated := func(p part) bool { return l.schema[p.ordinal].Generated != nil }
 		r.readsComputed = r.readsComputed || slices.ContainsFunc(path.index.parts, isGenerated)
 	}
 	return r
+}
+
+func (r *reader) addDecoder() {
+	l, columns := r.table.layout, r.scan.Columns
+	var ordinals, early []int // the first is by ColumnID, from the scan's first
+	if len(columns) > 0 {
+		r.first = slices.MinFunc(columns, func(a, b plan.ScanColumn) int { return cmp.Compare(a.ID, b.ID) }).ID
+	}
+	for _, c := range columns {
+		column := l.schema[c.Ordinal]
+		r.readsComputed = r.readsComputed || column.Generated != nil && slices.ContainsFunc(l.schema, isStored)
+		switch earlier := slices.Index(ordinals, c.Ordinal); {
+		case column.Virtual:
+			r.virtual = append(r.virtual, c)
+		case earlier >= 0:
+			r.copies = append(r.copies, [2]expr.ColumnID{c.ID, r.first + expr.ColumnID(earlier)})
+		default:
+			for len(ordinals) <= int(c.ID-r.first) {
+				ordinals = append(ordinals, value.Skip)
+			}
+			ordinals[c.ID-r.first] = c.Ordinal
+			if l.format[c.Ordinal].Type.Kind == value.KindTimestamp {
+				r.zoned = append(r.zoned, c.ID)
+			}
+			if r.sieve.Reads.Has(c.ID) {
+				early = append(early, c.Ordinal)
+			}
+		}
+	}
+	r.decoder = value.NewDecoder(l.format, ordinals, early...)
+	r.derives = r.virtual != nil || r.zoned != nil || r.copies != nil || r.scan.RowKey != 0
+	r.sifts = r.virtual == nil && r.copies == nil && !r.sieve.Reads.Has(r.scan.RowKey) && !slices.ContainsFunc(r.zoned, r.sieve.Reads.Has)
 }
 
 func (l *layout) accessPaths(scan *plan.Scan) (paths []accessPath) {
@@ -113,7 +126,7 @@ func (l *layout) accessPaths(scan *plan.Scan) (paths []accessPath) {
 		// A locking read must lock the row itself, as that is what writers lock.
 		// A later path needs the row in order to tell whether an earlier one has yielded it.
 		needsRows := !ix.isPrimary() && (i > 0 || scan.Access.Mode != txn.Plain || slices.ContainsFunc(scan.Columns, uncovered))
-		paths = append(paths, accessPath{path, ix, needsRows, len(all) == 1 && ix.isOneKey(path.Ranges)})
+		paths = append(paths, accessPath{path, ix, needsRows, !needsRows && !ix.isPrimary(), len(all) == 1 && ix.isOneKey(path.Ranges)})
 	}
 	return paths
 }
@@ -132,9 +145,7 @@ func withRangesApart(planned []plan.Path) (paths []plan.Path) {
 }
 
 func (ix *index) isOneKey(ranges []plan.Range) bool {
-	return ix.planned.Unique && !ix.coarse() && len(ranges) == 1 && ranges[0].Skip == 0 && len(ranges[0].Equal) == len(ix.parts) &&
-		!slices.ContainsFunc(ranges[0].Equal, func(points []plan.Point) bool { return len(points) != 1 || points[0].MatchesNull }) &&
-		!slices.ContainsFunc(ix.keyParts, func(p keyPart) bool { return p.zoned })
+	return ix.planned.Unique && ix.isOnePrefix(ranges) && len(ranges[0].Equal) == len(ix.parts)
 }
 
 func (r *reader) read(env *expr.Env, yield func() error) error {
@@ -182,8 +193,10 @@ func (r *reader) readPath(env *expr.Env, tx *txn.Txn, view txn.Frozen, selected 
 	i := len(selected) - 1
 	path := &r.paths[i]
 	visit := func(f found) error {
-		if seen, err := r.reached(env.Ctx, tx, selected[:i], f); err != nil || seen {
-			return err
+		if i > 0 {
+			if seen, err := r.reached(env.Ctx, tx, selected[:i], f); err != nil || seen {
+				return err
+			}
 		}
 		return r.emit(env, tx, path, f, yield)
 	}
@@ -206,46 +219,37 @@ type found struct {
 // readPoint is the way that most statements take, so it allocates little but the key.
 func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield func() error) error {
 	ix, ctx := path.index, env.Ctx
-	key := append(make([]byte, 0, len(ix.prefix)+10*len(ix.parts)), ix.prefix...)
-	for i, points := range path.Ranges[0].Equal {
-		v, err := expr.EvalBoxed(env, points[0].Value)
-		if err != nil {
-			return err
-		}
-		var possible bool
-		key, possible, err = ix.parts[i].AppendEqual(ctx, key, v)
-		if !possible {
-			return err
-		}
+	key, possible, err := ix.prefixOf(env, &path.Ranges[0])
+	if !possible {
+		return err
 	}
 	if r.guarded(tx) != 0 {
 		return r.readGuarded(env, tx, key, yield)
 	}
-	var value kv.Value
-	var err error
+	var stored kv.Value
 	if ix.isPrimary() {
-		value, err = r.getRow(ctx, tx, key)
+		stored, err = r.getRow(ctx, tx, key)
 	} else {
-		value, err = tx.Get(ctx, key, r.access)
+		stored, err = tx.Get(ctx, key, r.access)
 	}
-	if err == nil && value.Exists() && path.needsRows {
+	if err == nil && stored.Exists() && path.needsRows {
 		entryKey := key
-		key, err = ix.rowKey(key, value)
+		key, err = ix.rowKey(key, stored)
 		if err == nil {
 			tx.NoteIndexEntry(entryKey, key, r.access)
-			value, err = r.getRow(ctx, tx, key)
+			stored, err = r.getRow(ctx, tx, key)
 		}
 	}
-	if err != nil || !value.Exists() {
+	if err != nil || !stored.Exists() {
 		return err
 	}
-	return r.emit(env, tx, path, found{key, value}, yield)
+	return r.emit(env, tx, path, found{key, stored}, yield)
 }
 
 // reached reports whether a row is in the selections of the first paths. Working that out
 // from the row takes no memory, as a set of the keys yielded so far would.
 func (r *reader) reached(ctx *sql.Context, tx *txn.Txn, selected []selection, f found) (reached bool, err error) {
-	var indexed sql.Row
+	var indexed value.Row
 	for i := 0; i < len(selected) && !reached && err == nil; i++ {
 		ix := r.paths[i].index
 		if ix.isPrimary() {
@@ -262,25 +266,46 @@ func (r *reader) reached(ctx *sql.Context, tx *txn.Txn, selected []selection, f 
 	return reached, err
 }
 
-// emit writes the scan's columns to env, and yields.
+// emit writes the scan's columns to env, and yields if they pass the sieve.
 func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yield func() error) (err error) {
-	var few [32]any
-	boxed := slices.Grow(few[:0], r.decoder.Width())[:r.decoder.Width()]
-	if ix := path.index; ix.isPrimary() || path.needsRows {
-		data, refs := f.value.Split()
-		err = r.decoder.DecodeInto(env.Ctx, boxed, data, refs, tx)
+	columns := env.Columns[r.first:]
+	var fields value.Fields
+	if path.covers {
+		err = path.index.decodeEntry(env.Ctx, r.decoder, columns, f.key, f.value)
 	} else {
-		err = ix.decodeEntry(env.Ctx, r.decoder, boxed, f.key, f.value)
-		if err == nil && r.scan.RowKey != 0 {
-			f.key, err = ix.rowKey(f.key, f.value)
-		}
-	}
-	r.decoder.UnboxInto(env.Columns, boxed)
-	if err == nil && r.virtual != nil {
-		err = r.computeVirtual(env, tx, f.value)
+		fields = value.FieldsOf(f.value, tx)
+		err = r.decoder.Begin(columns, &fields)
 	}
 	if err != nil {
-		return err
+		return row.Failed(env.Ctx, err)
+	}
+	if r.sifts {
+		if passes, err := r.sieve.Passes(env); err != nil || !passes {
+			return err
+		}
+	}
+	if err := r.decoder.Finish(columns, &fields); err != nil {
+		return row.Failed(env.Ctx, err)
+	}
+	if r.derives {
+		if err := r.derive(env, tx, path, f); err != nil {
+			return err
+		}
+	}
+	if !r.sifts {
+		if passes, err := r.sieve.Passes(env); err != nil || !passes {
+			return err
+		}
+	}
+	return yield()
+}
+
+// derive completes the columns that are not just as they are stored.
+func (r *reader) derive(env *expr.Env, tx *txn.Txn, path *accessPath, f found) (err error) {
+	if r.virtual != nil {
+		if err := r.computeVirtual(env, tx, f.value); err != nil {
+			return err
+		}
 	}
 	if r.zoned != nil {
 		r.showInZone(env)
@@ -288,13 +313,16 @@ func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yie
 	for _, pair := range r.copies {
 		env.Columns[pair[0]] = env.Columns[pair[1]]
 	}
-	if r.scan.RowKey != 0 {
-		if !path.point { // the key may be part of a page, which a buffered row must not pin
-			f.key = slices.Clone(f.key)
-		}
-		env.Columns[r.scan.RowKey] = value.Bytes(f.key)
+	switch {
+	case r.scan.RowKey == 0:
+		return nil
+	case path.covers:
+		f.key, err = path.index.rowKey(f.key, f.value)
+	case !path.point: // the key may be part of a page, which a buffered row must not pin
+		f.key = slices.Clone(f.key)
 	}
-	return yield()
+	env.Columns[r.scan.RowKey] = value.Bytes(f.key)
+	return err
 }
 
 func (r *reader) showInZone(env *expr.Env) {

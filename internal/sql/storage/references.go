@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -166,7 +167,7 @@ func (w *tableWriter) checkParentsOf(rows []plan.Change) error {
 	if err == nil {
 		err = w.tx.Prefetch(w.ctx, keys)
 	}
-	var previous sql.Row // a row with the same key needs no search
+	var previous value.Row // a row with the same key needs no search
 	for i := 0; i < len(rows) && err == nil; i++ {
 		err, previous = cmp.Or(w.ctx.Err(), w.checkParents(previous, rows[i].New)), rows[i].New
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqlmode"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // reshaper turns the rows of a table into those of its rewritten self. A value that does
@@ -81,14 +82,14 @@ func (s *reshaper) onlyCopies() bool {
 }
 
 // reshape may be called from several goroutines at once, unless it numbers the rows.
-func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, rowNumber int, blobs row.Blobs) (sql.Row, error) {
+func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, rowNumber int, blobs row.Blobs) (value.Row, error) {
 	old, err := s.from.decodeWhole(ctx, s.from.zone(ctx), stored, blobs)
 	if err != nil {
 		return nil, err
 	}
-	env, r := &expr.Env{Ctx: ctx}, make(sql.Row, len(s.sources))
+	env, r := &expr.Env{Ctx: ctx}, make(value.Row, len(s.sources))
 	for i, source := range s.sources {
-		if s.converts[i] && !(old[source] == uint16(0) && types.IsEnum(s.to.schema[i].Type) && types.IsEnum(s.from.schema[source].Type)) { // that is no member of either
+		if s.converts[i] && !(value.Identical(old[source], value.Uint(0)) && types.IsEnum(s.to.schema[i].Type) && types.IsEnum(s.from.schema[source].Type)) { // that is no member of either
 			r[i], err = s.convert(env, i, old[source], rowNumber)
 		} else if source >= 0 {
 			r[i] = old[source]
@@ -104,19 +105,16 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, rowNumber int, blo
 }
 
 // convert gives a value the new type of its column.
-func (s *reshaper) convert(env *expr.Env, ordinal int, v any, rowNumber int) (any, error) {
+func (s *reshaper) convert(env *expr.Env, ordinal int, v value.Value, rowNumber int) (value.Value, error) {
 	source, column := s.sources[ordinal], s.to.schema[ordinal]
-	altered, from, err := s.paddings[source].Altered(env, row.Unbox(v), s.from.schema[source].Type, column.Type)
-	if err == nil {
-		v, err = row.Box(env.Ctx, from, altered)
-	}
+	v, from, err := s.paddings[source].Altered(env, v, s.from.schema[source].Type, column.Type)
 	if misfit, ok := errors.AsType[*expr.Misfit](err); ok {
-		return nil, misfit.At(column.Name, rowNumber)
+		return value.Null, misfit.At(column.Name, rowNumber)
 	} else if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	stored, misfit, err := s.to.convert(env, ordinal, v, from, rowNumber)
-	if expr.WasRounded(row.Unbox(v), from, row.Unbox(stored)) {
+	if expr.WasRounded(v, from, stored) {
 		s.roundings.add(rowNumber, ordinal)
 	}
 	return stored, cmp.Or(err, misfit)
@@ -124,7 +122,7 @@ func (s *reshaper) convert(env *expr.Env, ordinal int, v any, rowNumber int) (an
 
 // compute gives new columns and generated ones their values. Those with constant defaults
 // come first, since an expression may read such a column wherever it stands.
-func (s *reshaper) compute(env *expr.Env, r sql.Row, rowNumber int) (err error) {
+func (s *reshaper) compute(env *expr.Env, r value.Row, rowNumber int) (err error) {
 	defaults := s.to.bound.Load().defaults
 	g := regeneration{layout: s.to, env: env, row: r, rowNumber: rowNumber, stale: s.stale, copies: s.copiedByMySQL,
 		ofFirst: s.from.def.Semantics < version.OwnPlanner, local: make([]bool, len(r))}
@@ -156,7 +154,7 @@ func (s *reshaper) compute(env *expr.Env, r sql.Row, rowNumber int) (err error) 
 				return err
 			}
 			if expressions && (c.Generated != "" || s.sources[i] < 0) {
-				if _, err := env.KeepComputed(row.Unbox(r[i])); err != nil { // for as long as env, which is this row's
+				if _, err := env.KeepComputed(r[i]); err != nil { // for as long as env, which is this row's
 					return err
 				}
 			}
@@ -209,24 +207,21 @@ func (s *reshaper) hasRepeatableKeys() bool {
 }
 
 // initialize gives a row its value for a column that has been added, and reports whether that is a DECIMAL which it has rounded.
-func (l *layout) initialize(env *expr.Env, r sql.Row, ordinal, rowNumber int) (rounded bool, _ error) {
+func (l *layout) initialize(env *expr.Env, r value.Row, ordinal, rowNumber int) (rounded bool, _ error) {
 	byDefault := l.bound.Load().defaults[ordinal]
 	if byDefault == nil {
-		r[ordinal] = implicitValue(env.Ctx, l.schema[ordinal])
+		r[ordinal] = row.Unbox(implicitValue(env.Ctx, l.schema[ordinal]))
 		return false, nil
 	}
 	defer leave(env, enter(env, r)) // with QueryRules: a default is never computed again, so it is what an INSERT would give
-	v, err := expr.EvalBoxed(env, byDefault)
+	v, err := byDefault.Eval(env)
 	if err != nil {
 		return false, err
 	}
-	exact, from := expr.AssignedPadding(byDefault).Assigned(row.Unbox(v), byDefault.Type(), l.schema[ordinal].Type)
-	if v, err = row.Box(env.Ctx, from, exact); err != nil {
-		return false, err
-	}
-	v, misfit, err := l.convert(env, ordinal, v, from, rowNumber)
+	exact, from := expr.AssignedPadding(byDefault).Assigned(v, byDefault.Type(), l.schema[ordinal].Type)
+	v, misfit, err := l.convert(env, ordinal, exact, from, rowNumber)
 	r[ordinal] = v
-	return expr.WasRounded(exact, from, row.Unbox(v)), cmp.Or(err, misfit)
+	return expr.WasRounded(exact, from, v), cmp.Or(err, misfit)
 }
 
 // implicitValue returns what the existing rows get in a new column that has no default. It is NULL if the column's type has no
@@ -245,18 +240,13 @@ func implicitValue(ctx *sql.Context, c *sql.Column) any {
 }
 
 // number treats a value as INSERT would: NULL and 0 ask for the next one.
-func (s *reshaper) number(ctx *sql.Context, v *any) {
-	typ := s.to.schema[s.to.auto].Type
-	if *v == nil || isZero(ctx, *v, typ) && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero) {
-		*v, _ = session(ctx).AutoIncrement().After(s.lastAuto, math.MaxUint64) // the column refuses one too large
+func (s *reshaper) number(ctx *sql.Context, v *value.Value) {
+	if v.IsNull() || !expr.IsTrue(*v) && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero) {
+		next, _ := session(ctx).AutoIncrement().After(s.lastAuto, math.MaxUint64) // the column refuses one too large
+		*v = value.Uint(next)
 		s.numbered = true
 	}
 	s.lastAuto = max(s.lastAuto, counterValue(*v))
-}
-
-func isZero(ctx *sql.Context, v any, t sql.Type) bool {
-	order, err := t.Compare(ctx, v, t.Zero())
-	return err == nil && order == 0
 }
 
 var (
@@ -265,9 +255,9 @@ var (
 )
 
 // admit fails if a row, with its generated columns, breaks a rule of the new description.
-func (b *build) admit(ctx *sql.Context, r sql.Row) error {
+func (b *build) admit(ctx *sql.Context, r value.Row) error {
 	for i, c := range b.to.schema {
-		if r[i] == nil && !c.Nullable {
+		if r[i].IsNull() && !c.Nullable {
 			return b.errNull(i)
 		}
 	}

@@ -1,15 +1,16 @@
 package storage
 
 import (
-	"github.com/dolthub/go-mysql-server/sql"
 	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // A procedure and a function may have the same name, so these methods are told which is meant.
@@ -42,11 +43,15 @@ func (d *Database) RequireNewSyntax(what string) error {
 }
 
 // RequireWholeDates refuses a partial date until every node can read one.
-func (d *Database) RequireWholeDates(r sql.Row) error {
-	if !slices.ContainsFunc(r, partial.Is) {
+func (d *Database) RequireWholeDates(r value.Row) error {
+	if !slices.ContainsFunc(r, isPartial) {
 		return nil
 	}
 	return d.RequireVersion(version.Release050, "A date with a zero month or day")
+}
+
+func isPartial(v value.Value) bool {
+	return v.Form() == value.FormDatetime && v.IsPartialDate() && !value.Identical(v, value.ZeroDate)
 }
 
 // RequireVersion comes before anything is stored that earlier releases could not read.

@@ -54,7 +54,7 @@ func nameInTable(ctx context.Context, state db.Reader, def *catalog.Table, i int
 		return "", false
 	}
 	sqlCtx := sql.NewContext(ctx)
-	r, err := decode(sqlCtx, l.indexed, stored, nil)
+	r, err := l.decode(sqlCtx, l.indexed, stored, nil)
 	if err != nil {
 		return "", false
 	}

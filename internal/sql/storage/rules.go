@@ -193,12 +193,11 @@ func (l *layout) convertedDefault(ctx *sql.Context, ordinal int, e expr.Expr) ex
 	if !ok {
 		return e
 	}
-	boxed, _ := row.Box(ctx, literal.T, literal.Value)
-	v, misfit, err := l.convert(&expr.Env{Ctx: ctx}, ordinal, boxed, literal.T, 1)
+	v, misfit, err := l.convert(&expr.Env{Ctx: ctx}, ordinal, literal.Value, literal.T, 1)
 	if misfit != nil || err != nil {
 		return e // it is for each row to fail or to warn
 	}
-	converted := &expr.Literal{Value: row.Unbox(v), T: l.schema[ordinal].Type}
+	converted := &expr.Literal{Value: v, T: l.schema[ordinal].Type}
 	if types.IsTimestampType(converted.T) && strings.HasPrefix(l.def.Columns[ordinal].Default, "'") {
 		return instant{converted}
 	}
@@ -218,8 +217,8 @@ func (i instant) Eval(env *expr.Env) (value.Value, error) {
 }
 
 // convert is plan.Writer's Convert.
-func (l *layout) convert(env *expr.Env, ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error) {
-	return convert(env, l.schema[ordinal], l.bounds[ordinal], v, from, rowNumber)
+func (l *layout) convert(env *expr.Env, ordinal int, v value.Value, from sql.Type, rowNumber int) (_ value.Value, misfit, err error) {
+	return convert(env, l.schema[ordinal], &l.bounds[ordinal], v, from, rowNumber)
 }
 
 // Convert returns the nearest value that a column could hold, and a misfit if that takes more than rounding.
@@ -228,17 +227,18 @@ func Convert(env *expr.Env, c *catalog.Column, v any, from sql.Type) (_ any, mis
 	if err != nil {
 		return nil, nil, err
 	}
-	return convert(env, &sql.Column{Name: c.Name, Type: t}, boundsOf(c.Extra), v, from, 1)
+	stored, misfit, err := convert(env, &sql.Column{Name: c.Name, Type: t}, new(boundsOf(c.Extra)), row.Unbox(v), from, 1)
+	if err == nil {
+		v, err = row.Box(env.Ctx, t, stored)
+	}
+	return v, misfit, err
 }
 
-func convert(env *expr.Env, c *sql.Column, b bounds, v any, from sql.Type, rowNumber int) (_ any, misfit, err error) {
-	if v == nil {
-		return nil, nil, nil
-	}
-	if v, err = b.StoreBoxed(env, v, from, c.Type); err != nil {
+func convert(env *expr.Env, c *sql.Column, b *bounds, v value.Value, from sql.Type, rowNumber int) (_ value.Value, misfit, err error) {
+	if v, err = b.Store(env, v, from, c.Type); err != nil {
 		nearest, ok := errors.AsType[*expr.Misfit](err)
 		if !ok {
-			return nil, nil, err
+			return value.Null, nil, err
 		}
 		misfit = nearest.At(c.Name, rowNumber)
 	}
@@ -247,11 +247,9 @@ func convert(env *expr.Env, c *sql.Column, b bounds, v any, from sql.Type, rowNu
 
 // enter has env show a row to the table's own expressions, and returns the columns to put back afterwards.
 // The caller sets the Rules of each expression that it evaluates.
-func enter(env *expr.Env, r sql.Row) (outer []value.Value) {
+func enter(env *expr.Env, r value.Row) (outer []value.Value) {
 	outer, env.Columns = env.Columns, make([]value.Value, 1+len(r))
-	for i, v := range r {
-		env.Columns[1+i] = row.Unbox(v)
-	}
+	copy(env.Columns[1:], r)
 	return outer
 }
 
@@ -260,12 +258,12 @@ func leave(env *expr.Env, outer []value.Value) { env.Columns, env.Rules = outer,
 // generateIn computes, in place and in the given order, some generated columns of a whole row.
 // A value that does not fit becomes the nearest that does, and the first such is reported.
 // They are as the session sees them, unless env is InUTC.
-func (l *layout) generateIn(env *expr.Env, r sql.Row, ordinals []int, rowNumber int) (firstMisfit, err error) {
+func (l *layout) generateIn(env *expr.Env, r value.Row, ordinals []int, rowNumber int) (firstMisfit, err error) {
 	return l.generateNoting(env, r, ordinals, rowNumber, nil)
 }
 
 // generateNoting is generateIn that tells rounded, unless it is nil, of each DECIMAL that it rounds.
-func (l *layout) generateNoting(env *expr.Env, r sql.Row, ordinals []int, rowNumber int, rounded func(ordinal int)) (firstMisfit, err error) {
+func (l *layout) generateNoting(env *expr.Env, r value.Row, ordinals []int, rowNumber int, rounded func(ordinal int)) (firstMisfit, err error) {
 	bound, err := l.rules(env.Ctx)
 	if err != nil {
 		return nil, err
@@ -290,18 +288,13 @@ func (l *layout) generateNoting(env *expr.Env, r sql.Row, ordinals []int, rowNum
 			expr.Recheck(env, bound.generated[i])
 		}
 		exact, from := expr.AssignedPadding(bound.generated[i]).Assigned(v, bound.generated[i].Type(), l.schema[i].Type)
-		boxed, err := row.Box(env.Ctx, from, exact)
-		if err != nil {
-			return nil, err
-		}
-		boxed, misfit, err := l.convert(env, i, boxed, from, rowNumber)
-		v = row.Unbox(boxed)
+		v, misfit, err := l.convert(env, i, exact, from, rowNumber)
 		if err != nil {
 			return nil, err
 		} else if rounded != nil && misfit == nil && expr.WasRounded(exact, from, v) {
 			rounded(i)
 		}
-		r[i], env.Columns[i+1], firstMisfit = boxed, v, cmp.Or(firstMisfit, misfit)
+		r[i], env.Columns[i+1], firstMisfit = v, v, cmp.Or(firstMisfit, misfit)
 		bytes, err := env.KeepComputed(v)
 		if err != nil {
 			return nil, err
@@ -313,13 +306,13 @@ func (l *layout) generateNoting(env *expr.Env, r sql.Row, ordinals []int, rowNum
 
 // generateVirtual computes, in place, the virtual columns of a whole row that is stored or about to be,
 // for its index entries. It was for the write to refuse a value that does not fit.
-func (l *layout) generateVirtual(ctx *sql.Context, r sql.Row) error {
+func (l *layout) generateVirtual(ctx *sql.Context, r value.Row) error {
 	_, err := l.generateIn(&expr.Env{Ctx: ctx, InUTC: true}, r, l.virtualColumns, 0)
 	return err
 }
 
 // evalChecksIn fails if a check is false of a row that has its generated columns. Unless wanted is nil, it picks the checks.
-func (l *layout) evalChecksIn(env *expr.Env, r sql.Row, wanted func(expr.Expr) bool) error {
+func (l *layout) evalChecksIn(env *expr.Env, r value.Row, wanted func(expr.Expr) bool) error {
 	bound, err := l.rules(env.Ctx)
 	if err != nil {
 		return err

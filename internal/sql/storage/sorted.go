@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -37,7 +38,7 @@ func (ix *index) sortedParts() []part {
 func (ix *index) exactFilters(env *expr.Env, ranges []plan.Range) (filters []keyFilter, _ error) {
 	rebuilt := &index{table: ix.table, keyParts: slices.Clone(ix.keyParts)}
 	for i, p := range rebuilt.keyParts {
-		rebuilt.keyParts[i].stored = p.Codec
+		rebuilt.keyParts[i].stored = p.keyCodec
 	}
 	for i := range ranges {
 		if f, ok, err := rebuilt.filterOf(env, &ranges[i], len(ranges)); err != nil {
@@ -49,9 +50,9 @@ func (ix *index) exactFilters(env *expr.Env, ranges []plan.Range) (filters []key
 	return filters, nil
 }
 
-func sortKeyOf(ctx *sql.Context, parts []part, r sql.Row) (key []byte, err error) {
+func sortKeyOf(ctx *sql.Context, parts []part, r value.Row) (key []byte, err error) {
 	for i := 0; i < len(parts) && err == nil; i++ {
-		key, err = parts[i].Append(ctx, key, r[parts[i].ordinal], 0)
+		key, err = parts[i].appendPart(ctx, key, r[parts[i].ordinal], 0)
 	}
 	return key, err
 }

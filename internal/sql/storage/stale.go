@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -112,7 +113,7 @@ func (t *Table) repairLayout() (*layout, error) {
 
 // claimComputedKeys fails if a repair of old would give it, in a unique key that has a computed column,
 // the values that a rebuild will give another row. No index has those yet, so it reads the table.
-func (w *tableWriter) claimComputedKeys(old storedRow, r sql.Row) error {
+func (w *tableWriter) claimComputedKeys(old storedRow, r value.Row) error {
 	l := w.table.layout
 	if !l.isStale() {
 		return nil
@@ -122,7 +123,7 @@ func (w *tableWriter) claimComputedKeys(old storedRow, r sql.Row) error {
 		return err
 	}
 	isComputed := func(p part) bool { return l.schema[p.ordinal].Generated != nil }
-	isNull := func(p part) bool { return r[p.ordinal] == nil }
+	isNull := func(p part) bool { return r[p.ordinal].IsNull() }
 	for _, ix := range append([]*index{l.primary}, l.byRank...) {
 		if !ix.planned.Unique || !slices.ContainsFunc(ix.parts, isComputed) || slices.ContainsFunc(ix.parts, isNull) {
 			continue
@@ -147,8 +148,8 @@ func (w *tableWriter) claimComputedKeys(old storedRow, r sql.Row) error {
 
 // willEqual reports whether a stored row, once it is computed again, has r's values in an index.
 // One that cannot be computed equals none: it has to be repaired too, and is checked then.
-func (w *tableWriter) willEqual(ix *index, r sql.Row, stored kv.Value) (bool, error) {
-	other, err := decode(w.ctx, w.whole, stored, w.tx)
+func (w *tableWriter) willEqual(ix *index, r value.Row, stored kv.Value) (bool, error) {
+	other, err := w.decode(w.ctx, w.whole, stored, w.tx)
 	if err != nil {
 		return false, err
 	}
@@ -247,7 +248,7 @@ func (w *tableWriter) generatesBothEnds(ref *reference) bool {
 
 // hidesNewKey reports whether r has a whole key that a repair may be changing, though the row that it replaces or becomes
 // shows the same. One of the two has the other release's values, so it is what they are computed from that tells.
-func (w *tableWriter) hidesNewKey(ref *reference, r, other sql.Row) bool {
+func (w *tableWriter) hidesNewKey(ref *reference, r, other value.Row) bool {
 	if !w.stale || other == nil || !w.generatesAny(ref.own) || !ref.applies(w.ctx, r, nil) {
 		return false
 	}

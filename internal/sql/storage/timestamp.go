@@ -3,12 +3,12 @@ package storage
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -25,30 +25,12 @@ func (l *layout) zone(ctx *sql.Context) *zone.Zone {
 }
 
 // show converts, in place, a row that has been read.
-func show(z *zone.Zone, schema sql.Schema, r sql.Row) {
+func show(z *zone.Zone, schema sql.Schema, r value.Row) {
 	for i, c := range schema {
-		if t, ok := r[i].(time.Time); ok && types.IsTimestampType(c.Type) {
-			r[i] = z.Show(t)
+		if r[i].Form() == value.FormDatetime && types.IsTimestampType(c.Type) {
+			r[i] = value.Time(z.Show(r[i].Time()))
 		}
 	}
-}
-
-// conform returns r as it is to be stored.
-func (l *layout) conform(ctx *sql.Context, r sql.Row) (sql.Row, error) {
-	r, err := l.format.Conform(ctx, r)
-	z := l.zone(ctx)
-	if err != nil || z == nil {
-		return r, err
-	}
-	r = r.Copy()
-	for i, c := range l.schema {
-		if t, ok := r[i].(time.Time); ok && types.IsTimestampType(c.Type) && !c.Virtual {
-			if r[i], err = z.Store(c.Name, t); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return r, nil
 }
 
 // suitsZone refuses a table with an index whose keys would depend on the session's time zone.

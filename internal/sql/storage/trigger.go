@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Trigger describes a trigger. Sessions share it, for as long as its database is open. So it lacks the
@@ -212,11 +213,22 @@ func (t *Table) Triggers(ctx *sql.Context) (plan.Triggers, error) {
 
 func (t *tableTriggers) Has(at plan.Moment) bool { return len(t.byMoment[at]) > 0 }
 
-func (t *tableTriggers) Fire(ctx *sql.Context, at plan.Moment, old, row sql.Row) error {
-	for _, trigger := range t.byMoment[at] {
-		if err := session(ctx).Fire(ctx, t.table.db, trigger, t.table.layout.planned.Columns, old, row); err != nil {
-			return err
+// Fire boxes the rows, as a routine's variables are boxed.
+func (t *tableTriggers) Fire(ctx *sql.Context, at plan.Moment, old, now value.Row) (err error) {
+	l := t.table.layout
+	var boxed [2]sql.Row
+	for which, r := range [...]value.Row{old, now} {
+		for i := 0; i < len(r) && err == nil; i++ {
+			var v any
+			v, err = row.Box(ctx, l.schema[i].Type, r[i])
+			boxed[which] = append(boxed[which], v)
 		}
 	}
-	return nil
+	for i := 0; i < len(t.byMoment[at]) && err == nil; i++ {
+		err = session(ctx).Fire(ctx, t.table.db, t.byMoment[at][i], l.planned.Columns, boxed[0], boxed[1])
+	}
+	if !at.After {
+		copy(now, row.UnboxAll(boxed[1]))
+	}
+	return err
 }

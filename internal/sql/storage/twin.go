@@ -8,7 +8,9 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -37,19 +39,24 @@ func (ix *index) newTwin() *index {
 }
 
 // counted returns as much of a row's value as makes it a duplicate.
-func (p part) counted(ctx *sql.Context, r sql.Row) (any, error) {
-	if !p.mayOverrun() {
+func (p part) counted(ctx *sql.Context, r value.Row) (value.Value, error) {
+	if !p.mayOverrun() || r[p.ordinal].IsNull() {
 		return r[p.ordinal], nil
 	}
-	return sortkey.Left(ctx, r[p.ordinal], p.prefix)
+	v, err := row.Stored(ctx, r[p.ordinal])
+	if err != nil {
+		return value.Null, err
+	}
+	left, err := sortkey.Left(ctx, v.Text(), p.prefix)
+	return row.Unbox(left), err
 }
 
 // appendCounted appends parts that two rows without NULLs share if and only if they are duplicates, whatever the index's format.
-func (ix *index) appendCounted(ctx *sql.Context, key []byte, r sql.Row) ([]byte, error) {
+func (ix *index) appendCounted(ctx *sql.Context, key []byte, r value.Row) ([]byte, error) {
 	for _, p := range ix.parts {
 		v, err := p.counted(ctx, r)
 		if err == nil {
-			key, err = p.Append(ctx, key, v, p.prefix)
+			key, err = p.appendPart(ctx, key, v, p.prefix)
 		}
 		if err != nil {
 			return nil, err
@@ -59,7 +66,7 @@ func (ix *index) appendCounted(ctx *sql.Context, key []byte, r sql.Row) ([]byte,
 }
 
 // distinguish appends its twin's parts to a key whose own are different, so that only duplicates share a key.
-func (ix *index) distinguish(ctx *sql.Context, key []byte, r sql.Row) ([]byte, error) {
+func (ix *index) distinguish(ctx *sql.Context, key []byte, r value.Row) ([]byte, error) {
 	counted, err := ix.appendCounted(ctx, nil, r)
 	if err != nil || bytes.Equal(counted, key[len(ix.prefix):]) {
 		return key, err
@@ -69,7 +76,7 @@ func (ix *index) distinguish(ctx *sql.Context, key []byte, r sql.Row) ([]byte, e
 
 // claimAmongAllRows is for an index in which a duplicate may have almost any key: a twinless one, or one
 // on an expression whose answers have changed. So it reads the table, until varve upgrade rebuilds the index.
-func (w *writer) claimAmongAllRows(ctx *sql.Context, ix *index, r sql.Row, ownKey []byte) error {
+func (w *writer) claimAmongAllRows(ctx *sql.Context, ix *index, r value.Row, ownKey []byte) error {
 	return each(w.tx.Scan(ctx, w.primary.span(), kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
 		if bytes.Equal(key, ownKey) {
 			return nil

@@ -11,6 +11,8 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Tally sums up the entries of an index, in any order.
@@ -90,8 +92,13 @@ func (p *VerifierPart) Add(key []byte, value kv.Value) {
 }
 
 // checkRow returns the entries that a row should have in the secondary indexes.
-func checkRow(ctx *sql.Context, l *layout, blobs BlobSource, key []byte, value kv.Value) (entries []indexEntry, _ error) {
-	r, err := decode(ctx, l.whole, value, blobs)
+func checkRow(ctx *sql.Context, l *layout, blobs BlobSource, key []byte, stored kv.Value) (entries []indexEntry, _ error) {
+	r, err := l.decode(ctx, l.whole, stored, blobs)
+	for i := 0; i < len(r) && err == nil; i++ {
+		if kind := l.format[i].Type.Kind; kind == value.KindJSON || kind == value.KindGeometry { // which a decoder does not parse
+			_, err = row.Box(ctx, l.schema[i].Type, r[i])
+		}
+	}
 	if err == nil && l.indexVirtual {
 		err = l.generateVirtual(ctx, r)
 	}

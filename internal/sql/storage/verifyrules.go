@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // This file has a Verifier compare rows with what their table declares: stored generated columns, checks and foreign keys.
@@ -57,14 +58,14 @@ func (p *VerifierPart) checkRules(l *layout, key []byte, value kv.Value) {
 	}
 	env := (&expr.Env{Ctx: p.ctx}).Quiet()
 	for _, i := range rules.stored {
-		again := r.Copy()
+		again := slices.Clone(r)
 		env.ReadLocally = false
 		_, err := l.generateIn(env, again, rules.steps[i], 0)
 		if err == nil {
-			again, err = l.format.Conform(p.ctx, again)
+			again, err = l.fit(p.ctx, again)
 		}
 		switch {
-		case err != nil || env.ReadLocally || !differ(p.ctx, r[i], again[i]):
+		case err != nil || env.ReadLocally || !l.differ(p.ctx, i, r[i], again[i]):
 		case l.isUnconfirmed():
 			noteUnconfirmed(p.Violations, l, "column "+l.schema[i].Name)
 		case len(p.Problems) < maxProblems:
@@ -81,16 +82,17 @@ func (p *VerifierPart) checkRules(l *layout, key []byte, value kv.Value) {
 }
 
 // differ compares two values of a column, and is false if either cannot be read. A document may have been stored without its types.
-func differ(ctx *sql.Context, a, b any) bool {
-	values := [...]any{a, b}
+func (l *layout) differ(ctx *sql.Context, ordinal int, a, b value.Value) bool {
+	values := [...]value.Value{a, b}
 	for i, v := range values {
-		v, err := sql.UnwrapAny(ctx, v)
+		boxed, err := row.BoxFetched(ctx, l.schema[ordinal].Type, v)
 		if err == nil {
-			values[i], _, err = row.WithoutTypes(ctx, v)
+			boxed, _, err = row.WithoutTypes(ctx, boxed)
 		}
 		if err != nil {
 			return false
 		}
+		values[i] = row.Unbox(boxed)
 	}
 	return !row.Same(ctx, values[0], values[1])
 }
@@ -119,13 +121,13 @@ func (v *Verifier) checkParents(l *layout, key *catalog.ForeignKey) error {
 		return err
 	}
 	err := each(v.view.Scan(v.ctx, l.primary.span(), kv.Ascending), func(_ []byte, value kv.Value) error {
-		r, err := decode(v.ctx, l.whole, value, v.blobs)
-		if err != nil || slices.ContainsFunc(own, func(i int) bool { return r[i] == nil }) {
+		r, err := l.decode(v.ctx, l.whole, value, v.blobs)
+		if err != nil || slices.ContainsFunc(own, func(i int) bool { return r[i].IsNull() }) {
 			return nil // a row that cannot be decoded has been reported
 		}
 		prefix, possible := slices.Clone(ix.prefix), true
 		for i := 0; i < len(order) && possible; i++ {
-			if prefix, possible, err = ix.keyParts[i].AppendEqual(v.ctx, prefix, r[own[order[i]]]); err != nil {
+			if prefix, possible, err = ix.keyParts[i].appendEqualTo(v.ctx, prefix, r[own[order[i]]], l.schema[own[order[i]]].Type); err != nil {
 				return err
 			}
 		}

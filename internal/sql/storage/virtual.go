@@ -8,7 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -47,8 +47,8 @@ func (t *Table) Unkeyed(ctx *sql.Context) []int {
 
 // virtualRecipe is the least work that gives some virtual columns.
 type virtualRecipe struct {
-	decoder *row.Decoder // of whole rows, with only the stored columns that those read
-	compute []int        // each after those that it reads
+	decoder *value.Decoder // of whole rows, with only the stored columns that those read
+	compute []int          // each after those that it reads
 }
 
 func (l *layout) recipeFor(ctx *sql.Context, columns []plan.ScanColumn) (*virtualRecipe, error) {
@@ -56,7 +56,7 @@ func (l *layout) recipeFor(ctx *sql.Context, columns []plan.ScanColumn) (*virtua
 	if err != nil {
 		return nil, err
 	}
-	recipe, stored, seen := &virtualRecipe{}, slices.Repeat([]int{row.Skip}, len(l.schema)), make([]bool, len(l.schema))
+	recipe, stored, seen := &virtualRecipe{}, slices.Repeat([]int{value.Skip}, len(l.schema)), make([]bool, len(l.schema))
 	var need func(ordinal int)
 	need = func(ordinal int) {
 		if !l.schema[ordinal].Virtual {
@@ -72,7 +72,7 @@ func (l *layout) recipeFor(ctx *sql.Context, columns []plan.ScanColumn) (*virtua
 	for _, c := range columns {
 		need(c.Ordinal)
 	}
-	recipe.decoder = l.format.Decoder(stored)
+	recipe.decoder = value.NewDecoder(l.format, stored)
 	return recipe, nil
 }
 
@@ -85,7 +85,7 @@ func (r *reader) computeVirtual(env *expr.Env, tx *txn.Txn, stored kv.Value) (er
 		}
 		r.recipe.Store(recipe)
 	}
-	whole, err := decode(env.Ctx, recipe.decoder, stored, tx)
+	whole, err := l.decode(env.Ctx, recipe.decoder, stored, tx)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (r *reader) computeVirtual(env *expr.Env, tx *txn.Txn, stored kv.Value) (er
 	}
 	_, err = l.generateIn(env, whole, recipe.compute, 0) // it was for the write to refuse a misfit
 	for _, c := range r.virtual {
-		env.Columns[c.ID] = row.Unbox(whole[c.Ordinal])
+		env.Columns[c.ID] = whole[c.Ordinal]
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -275,17 +276,17 @@ func (ix *index) hasValues(ctx *sql.Context, tx *txn.Txn, stored kv.Value, value
 }
 
 // beginsWith reports whether the first parts of a row, as it is stored, equal some values or are NULL where they are.
-func (ix *index) beginsWith(ctx *sql.Context, r sql.Row, values []any) (bool, error) {
+func (ix *index) beginsWith(ctx *sql.Context, r value.Row, values []any) (bool, error) {
 	for i, v := range values {
 		p := ix.keyParts[i]
-		if v == nil && r[p.ordinal] == nil {
+		if v == nil && r[p.ordinal].IsNull() {
 			continue
 		}
 		wanted, possible, err := p.AppendEqual(ctx, nil, v)
 		if !possible {
 			return false, err
 		}
-		if got, err := p.Append(ctx, nil, r[p.ordinal], 0); err != nil || !bytes.Equal(got, wanted) {
+		if got, err := p.appendPart(ctx, nil, r[p.ordinal], 0); err != nil || !bytes.Equal(got, wanted) {
 			return false, err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -136,9 +137,14 @@ func (w *tableWriter) Fetch(key []byte, virtual bool, unused txn.Parts) (plan.St
 	if err != nil || !stored.Exists() {
 		return plan.StoredRow{}, err
 	}
-	values, err := decode(w.ctx, w.whole, stored, w.tx)
+	values, err := w.decode(w.ctx, w.whole, stored, w.tx)
 	if err != nil {
 		return plan.StoredRow{}, err
+	}
+	for i := range values {
+		if w.format[i].Type.Kind == value.KindJSON { // so that it is parsed at most once
+			values[i] = row.Searchable(values[i])
+		}
 	}
 	if w.zone != nil {
 		show(w.zone, w.schema, values)
@@ -149,11 +155,11 @@ func (w *tableWriter) Fetch(key []byte, virtual bool, unused txn.Parts) (plan.St
 	return plan.StoredRow{Key: key, Stored: stored, Values: values}, err
 }
 
-func (w *tableWriter) Convert(ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error) {
+func (w *tableWriter) Convert(ordinal int, v value.Value, from sql.Type, rowNumber int) (_ value.Value, misfit, err error) {
 	return w.convert(w.env, ordinal, v, from, rowNumber)
 }
 
-func (w *tableWriter) Stamp(old, r sql.Row, assigned []plan.Set) {
+func (w *tableWriter) Stamp(old, r value.Row, assigned []plan.Set) {
 	for i, c := range w.schema {
 		if c.OnUpdate == nil || !row.Same(w.ctx, old[i], r[i]) || slices.ContainsFunc(assigned, func(s plan.Set) bool { return s.Ordinal == i }) {
 			continue
@@ -162,12 +168,12 @@ func (w *tableWriter) Stamp(old, r sql.Row, assigned []plan.Set) {
 		if z := zone.Of(w.ctx); z != nil {
 			now = z.Show(now)
 		}
-		r[i] = now
+		r[i] = value.Time(now)
 	}
 }
 
 // check precedes the writing of a row, whose old values are nil if it is new.
-func (w *tableWriter) check(old, r sql.Row) error {
+func (w *tableWriter) check(old, r value.Row) error {
 	if err := w.checkNulls(r, true); err != nil {
 		return err
 	}
@@ -179,7 +185,7 @@ func (w *tableWriter) check(old, r sql.Row) error {
 	return w.join()
 }
 
-func (w *tableWriter) Insert(r sql.Row) error {
+func (w *tableWriter) Insert(r value.Row) error {
 	if w.stale {
 		return errStale(w.def)
 	}
@@ -197,14 +203,14 @@ func (w *tableWriter) Insert(r sql.Row) error {
 	})
 }
 
-func (w *tableWriter) Update(old plan.StoredRow, r sql.Row) error {
+func (w *tableWriter) Update(old plan.StoredRow, r value.Row) error {
 	if len(w.parents) == 0 && len(w.children) == 0 {
 		return w.update(old, r, nil)
 	}
 	return w.atomically(func() error { return w.update(old, r, nil) })
 }
 
-func (w *tableWriter) update(old plan.StoredRow, r sql.Row, cause *cascade) error {
+func (w *tableWriter) update(old plan.StoredRow, r value.Row, cause *cascade) error {
 	if err := w.check(old.Values, r); err != nil {
 		return err
 	}
@@ -244,12 +250,12 @@ func (w *tableWriter) showConstrained(key []byte) error {
 
 // keptColumns returns the columns that an update leaves as they were. It returns none for the changes
 // that even an increment shows: a number stops being NULL, or moves away from a limit of its type.
-func (w *tableWriter) keptColumns(old, r sql.Row) txn.Parts {
+func (w *tableWriter) keptColumns(old, r value.Row) txn.Parts {
 	kept := txn.AllParts
 	for i, c := range w.schema {
 		switch {
 		case c.Virtual, row.Same(w.ctx, old[i], r[i]):
-		case types.IsNumber(c.Type) && (old[i] == nil || r[i] != nil && leavesLimit(c.Type, old[i], r[i])):
+		case types.IsNumber(c.Type) && (old[i].IsNull() || !r[i].IsNull() && leavesLimit(c.Type, old[i], r[i])):
 			return 0
 		default:
 			kept &^= txn.Part(i)
@@ -259,12 +265,12 @@ func (w *tableWriter) keptColumns(old, r sql.Row) txn.Parts {
 }
 
 // leavesLimit reports whether some small increment that overflows the first value may not overflow the second.
-func leavesLimit(t sql.Type, before, after any) bool {
+func leavesLimit(t sql.Type, before, after value.Value) bool {
 	room := expr.Headroom(t)
 	if room == 0 {
 		return false
 	}
-	from, to := expr.Approximate(row.Unbox(before), t), expr.Approximate(row.Unbox(after), t)
+	from, to := expr.Approximate(before, t), expr.Approximate(after, t)
 	return from > room && to <= from || from < -room && to >= from
 }
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -12,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/subject"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -39,9 +41,9 @@ type storedRow struct {
 }
 
 // prepare completes a row that conforms.
-func (l *layout) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
+func (l *layout) prepare(ctx *sql.Context, r value.Row) (value.Row, error) {
 	if l.indexVirtual {
-		r = r.Copy()
+		r = slices.Clone(r)
 		if err := l.generateVirtual(ctx, r); err != nil {
 			return nil, err
 		}
@@ -51,7 +53,7 @@ func (l *layout) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
 
 // put writes r in place of old, if that exists. Its large values may stay in the blobs held.
 // The columns in kept are the same in both rows.
-func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.BlobRef, kept txn.Parts) error {
+func (w *writer) put(ctx *sql.Context, old storedRow, r value.Row, held []base.BlobRef, kept txn.Parts) error {
 	r, err := w.conform(ctx, r)
 	if err == nil {
 		r, err = w.prepare(ctx, r)
@@ -71,7 +73,7 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 	if err != nil {
 		return err
 	}
-	value, err := w.format.Encode(ctx, r, held, w.tx)
+	stored, err := w.format.Encode(ctx, r, held, w.tx)
 	if err != nil {
 		return err
 	}
@@ -84,9 +86,9 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 	if err := w.apply(ctx, writes); err != nil {
 		return err
 	}
-	err = w.tx.Change(ctx, key, value, kept, len(writes) == 0 && w.amends(old, value))
+	err = w.tx.Change(ctx, key, stored, kept, len(writes) == 0 && w.amends(old, stored))
 	if err == nil {
-		err = w.noteRow(ctx, key, old.value, value)
+		err = w.noteRow(ctx, key, old.value, stored)
 	}
 	if err != nil || w.counter == nil {
 		return err
@@ -131,7 +133,7 @@ func (w *writer) apply(ctx *sql.Context, writes []kv.Write) (err error) {
 }
 
 // claimRowKey returns the key that r is to have, if no other row has it.
-func (w *writer) claimRowKey(ctx *sql.Context, old storedRow, r sql.Row) ([]byte, error) {
+func (w *writer) claimRowKey(ctx *sql.Context, old storedRow, r value.Row) ([]byte, error) {
 	if w.keyless() {
 		if old.value.Exists() {
 			return old.key, nil
@@ -171,8 +173,8 @@ func (w *writer) newRowKey(ctx *sql.Context) ([]byte, error) {
 }
 
 // indexWrites appends the changes to secondary indexes that replace old with r, which may be nil.
-func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow, key []byte, r sql.Row) (_ []kv.Write, err error) {
-	var before sql.Row
+func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow, key []byte, r value.Row) (_ []kv.Write, err error) {
+	var before value.Row
 	if old.value.Exists() && len(w.secondaries) > 0 {
 		if before, err = w.decodeIndexed(ctx, old.value, w.tx); err != nil {
 			return nil, err
@@ -201,7 +203,7 @@ func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow,
 }
 
 // replaceEntries appends the difference between the entries of old and those of r, in one index.
-func (w *writer) replaceEntries(ctx *sql.Context, writes []kv.Write, gone, added []indexEntry, old storedRow, r sql.Row) (_ []kv.Write, err error) {
+func (w *writer) replaceEntries(ctx *sql.Context, writes []kv.Write, gone, added []indexEntry, old storedRow, r value.Row) (_ []kv.Write, err error) {
 	for _, e := range added {
 		for len(gone) > 0 && bytes.Compare(gone[0].Key, e.Key) < 0 {
 			writes, gone = append(writes, kv.Write{Key: gone[0].Key}), gone[1:]
@@ -230,7 +232,7 @@ func (w *writer) replaceEntries(ctx *sql.Context, writes []kv.Write, gone, added
 }
 
 // claim fails if another row has the key of r's entry.
-func (w *writer) claim(ctx *sql.Context, e indexEntry, r sql.Row, ownKey []byte) error {
+func (w *writer) claim(ctx *sql.Context, e indexEntry, r value.Row, ownKey []byte) error {
 	taken, err := w.tx.Get(ctx, e.Key, forWrite)
 	if err != nil {
 		return err
@@ -245,6 +247,6 @@ func (w *writer) claim(ctx *sql.Context, e indexEntry, r sql.Row, ownKey []byte)
 }
 
 // duplicate returns the error for a row, as it is stored, that has a unique key of the one at existing.
-func (w *writer) duplicate(ctx *sql.Context, ix *index, r sql.Row, existing []byte) error {
+func (w *writer) duplicate(ctx *sql.Context, ix *index, r value.Row, existing []byte) error {
 	return &plan.Duplicate{Existing: existing, Describe: func() error { return ix.duplicate(ctx, r) }}
 }

@@ -1,6 +1,9 @@
 package value
 
-import "github.com/varvedb/varve/internal/base/invariants"
+import (
+	"github.com/varvedb/varve/internal/base/invariants"
+	"github.com/varvedb/varve/internal/sql/value/field"
+)
 
 // An Arena's chunks double in size between these bounds. What is larger than a chunk gets memory of its own.
 const minChunkBytes, maxChunkBytes = 256, 1 << 20
@@ -33,6 +36,20 @@ func (a *Arena) Keep(v Value) Value {
 	}
 	b := v.Bytes()
 	return Bytes(append(a.Reserve(len(b)), b...))
+}
+
+// MayPin reports whether v is a string that may lie in a page of the tree, and keep all of that in memory. A longer string has memory of its own.
+func (v Value) MayPin() bool { return v.Form() == FormBytes && len(v.Bytes()) <= field.MaxInlineBytes }
+
+// AppendUnpinned appends values to dst, having copied those that MayPin. So whoever holds many rows holds only their own bytes.
+func (a *Arena) AppendUnpinned(dst []Value, values ...Value) []Value {
+	for _, v := range values {
+		if v.MayPin() {
+			v = a.Keep(v)
+		}
+		dst = append(dst, v)
+	}
+	return dst
 }
 
 // UsedBytes returns how much has been reserved since the last Reset, for a budget of memory.

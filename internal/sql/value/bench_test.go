@@ -17,25 +17,23 @@ import (
 
 // sales is a table of stored rows for the benchmarks. See journal/unboxed-values.md.
 type sales struct {
-	table
-	rows []kv.Value
+	columns row.Format
+	rows    []kv.Value
 }
 
 const quantity, price, discount = 3, 4, 5 // ordinals
 
 func newSales() (s sales) {
-	var columns []row.Column
 	for i, spelling := range strings.Fields("bigint bigint int int decimal(12,2) decimal(12,2) datetime char(8) varchar(80)") {
-		columns = append(columns, row.Column{ID: row.ColumnID(i + 1), Type: of(spelling, nil).Type})
+		s.columns = append(s.columns, value.StoredColumn{ID: row.ColumnID(i + 1), Type: typeOf(of(spelling, nil).Type)})
 	}
-	s.table = tableOf(columns)
 	d := newDice(4)
 	for id := range 10_000 {
-		s.rows = append(s.rows, must(s.format.Encode(context.Background(), sql.Row{
+		s.rows = append(s.rows, must(s.columns.Encode(context.Background(), row.UnboxAll(sql.Row{
 			int64(1e6 + id), int64(d.below(1e6)), int32(d.below(2e5)), int32(1 + d.below(50)),
 			apd.New(int64(d.below(1e7)), -2), apd.New(int64(d.below(11)), -2), time.Unix(int64(17e8+d.below(1e8)), 0).UTC(),
 			pick(d, "open", "shipped", "returned"), strings.Repeat("note ", 2+d.below(10)),
-		}, nil, nil)))
+		}), nil, nil)))
 	}
 	return s
 }
@@ -56,7 +54,7 @@ func (s sales) each(b *testing.B, want string, pass func() any) {
 // BenchmarkPointRead decodes every column of one row at a time.
 func BenchmarkPointRead(b *testing.B) {
 	s := newSales()
-	r, decoder := make([]value.Value, len(s.columns)), must(value.NewDecoder(s.columns, s.all()))
+	r, decoder := make([]value.Value, len(s.columns)), value.NewDecoder(s.columns, ordinalsOf(s.columns))
 	s.each(b, "255622", func() any {
 		var total int64
 		for _, stored := range s.rows {
@@ -70,7 +68,7 @@ func BenchmarkPointRead(b *testing.B) {
 // BenchmarkFilter is SELECT * WHERE quantity < 2, which one row in 50 passes.
 func BenchmarkFilter(b *testing.B) {
 	s := newSales()
-	r, decoder := make([]value.Value, len(s.columns)), must(value.NewDecoder(s.columns, s.all(), quantity))
+	r, decoder := make([]value.Value, len(s.columns)), value.NewDecoder(s.columns, ordinalsOf(s.columns), quantity)
 	s.each(b, "183918502", func() any {
 		var total int64
 		for _, stored := range s.rows {
@@ -88,7 +86,7 @@ func BenchmarkFilter(b *testing.B) {
 // BenchmarkDecimalSum is SELECT SUM(price * (1 - discount)).
 func BenchmarkDecimalSum(b *testing.B) {
 	s := newSales()
-	r, decoder := make([]value.Value, 2), must(value.NewDecoder(s.columns, []int{price, discount}))
+	r, decoder := make([]value.Value, 2), value.NewDecoder(s.columns, []int{price, discount})
 	s.each(b, "473472842.2318", func() any {
 		var sum value.Sum
 		for _, stored := range s.rows {

@@ -22,6 +22,8 @@ type Decoder struct {
 	fills    []fill // one for each column that is wanted
 	early    int    // how many of those Begin must read
 	whole    bool   // it wants every column, so it checks a row to its end
+
+	malformed error // a fill is, so no row can be read
 }
 
 // slot says where a field goes. Its form is FormNull if it is not wanted.
@@ -42,7 +44,7 @@ const Skip = -1
 
 // NewDecoder returns the Decoder that sets value i of a row to columns[ordinals[i]]. No ordinal is listed twice.
 // Those of them that are also in early are the ones that Begin reads.
-func NewDecoder(columns []StoredColumn, ordinals []int, early ...int) (*Decoder, error) {
+func NewDecoder(columns []StoredColumn, ordinals []int, early ...int) *Decoder {
 	d := &Decoder{unwanted: math.MaxUint64}
 	for i, ordinal := range ordinals {
 		if ordinal == Skip {
@@ -58,12 +60,12 @@ func NewDecoder(columns []StoredColumn, ordinals []int, early ...int) (*Decoder,
 		}
 		v, err := s.readFill(c.Fill)
 		if err != nil {
-			return nil, fmt.Errorf("malformed fill of column %d: %w", c.ID, err)
+			d.malformed = fmt.Errorf("malformed fill of column %d: %w", c.ID, err)
 		}
 		d.slots[c.ID], d.unwanted, d.fills = s, d.unwanted&^(1<<c.ID), append(d.fills, fill{i, v})
 	}
 	d.whole = len(d.fills) == len(columns)
-	return d, nil
+	return d
 }
 
 func (s slot) readFill(data []byte) (Value, error) {
@@ -103,6 +105,9 @@ func (d *Decoder) Decode(row []Value, stored kv.Value, blobs Blobs) error {
 
 // Begin sets the early columns in a row. The decoder's other columns mean nothing until Finish.
 func (d *Decoder) Begin(row []Value, fields *Fields) error {
+	if d.malformed != nil {
+		return d.malformed
+	}
 	for i := range d.fills {
 		row[d.fills[i].column] = d.fills[i].value
 	}

@@ -26,32 +26,17 @@ func typeOf(t sql.Type) value.Type {
 	return must(c.ValueType())
 }
 
-// table has both the boxed and the unboxed description of some columns.
-type table struct {
-	boxed   []row.Column
-	format  *row.Format
-	columns []value.StoredColumn
-}
-
-func tableOf(boxed []row.Column) table {
-	tb := table{boxed: boxed, format: must(row.NewFormat(boxed))}
-	for _, c := range boxed {
-		tb.columns = append(tb.columns, value.StoredColumn{ID: c.ID, Type: typeOf(c.Type), Virtual: c.Virtual, Fill: c.Fill})
-	}
-	return tb
-}
-
-func (tb table) all() (ordinals []int) {
-	for i := range tb.columns {
+func ordinalsOf(f row.Format) (ordinals []int) {
+	for i := range f {
 		ordinals = append(ordinals, i)
 	}
 	return ordinals
 }
 
 // decode stops halfway, as a scan with a filter does, and checks that it has the filter's columns by then.
-func (tb table) decode(ordinals []int, stored kv.Value, blobs value.Blobs) ([]value.Value, error) {
+func decode(f row.Format, ordinals []int, stored kv.Value, blobs value.Blobs) ([]value.Value, error) {
 	early := ordinals[len(ordinals)/4 : len(ordinals)/2]
-	d, r, fields := must(value.NewDecoder(tb.columns, ordinals, early...)), make([]value.Value, len(ordinals)), value.FieldsOf(stored, blobs)
+	d, r, fields := value.NewDecoder(f, ordinals, early...), make([]value.Value, len(ordinals)), value.FieldsOf(stored, blobs)
 	if err := d.Begin(r, &fields); err != nil {
 		return nil, err
 	}
@@ -65,28 +50,16 @@ func (tb table) decode(ordinals []int, stored kv.Value, blobs value.Blobs) ([]va
 	return r, err
 }
 
-// checkDecoding checks that both decoders refuse a row, or else give the same values.
-func (tb table) checkDecoding(t *testing.T, ordinals []int, stored kv.Value, blobs value.Blobs) {
-	want, wantErr := tb.format.Decoder(ordinals).Decode(t.Context(), stored.Data(), stored.Blobs(), blobs)
-	values, err := tb.decode(ordinals, stored, blobs)
-	got := make(sql.Row, len(values))
-	for i := 0; i < len(values) && err == nil; i++ {
-		got[i], err = row.Box(t.Context(), tb.boxed[max(ordinals[i], 0)].Type, values[i])
-	}
-	if err != nil || wantErr != nil {
-		if wantErr == nil || err == nil && !hasTwoFieldsForAColumn(stored.Data()) {
-			t.Fatalf("got the error %v, want %v", err, wantErr)
-		}
-		return
-	}
-	for i := range want {
-		if reflect.TypeOf(got[i]) != reflect.TypeOf(want[i]) || !row.Same(t.Context(), got[i], want[i]) && !isNaN(want[i]) {
-			t.Fatalf("column %d: got %#.40v, want %#.40v", ordinals[i], got[i], want[i])
+// checkPart checks that a decoder of some columns gives what the decoder of all has given.
+func checkPart(t *testing.T, f row.Format, ordinals []int, stored kv.Value, blobs value.Blobs, whole value.Row) {
+	for i, got := range must(decode(f, ordinals, stored, blobs)) {
+		if ordinals[i] != value.Skip && !value.Identical(got, whole[ordinals[i]]) {
+			t.Fatalf("column %d: got %.40v, want %.40v", ordinals[i], got, whole[ordinals[i]])
 		}
 	}
 }
 
-// hasTwoFieldsForAColumn finds the damage that hides a malformed document from a decoder that does not parse.
+// hasTwoFieldsForAColumn finds the damage that a decoder which stops early cannot see.
 func hasTwoFieldsForAColumn(data []byte) bool {
 	seen := map[uint64]bool{}
 	for f, size := field.Read(data); size > 0; f, size = field.Read(data) {
@@ -96,18 +69,6 @@ func hasTwoFieldsForAColumn(data []byte) bool {
 		seen[f.ID()], data = true, data[size:]
 	}
 	return false
-}
-
-func isNaN(v any) bool {
-	f, ok := v.(float32)
-	return ok && f != f
-}
-
-func unboxRow(r sql.Row) (values []value.Value) {
-	for _, v := range r {
-		values = append(values, row.Unbox(v))
-	}
-	return values
 }
 
 func fuzzSeeds(f *testing.F, seeds uint64, check func(*testing.T, *dice)) {
@@ -121,57 +82,70 @@ func fuzzSeeds(f *testing.F, seeds uint64, check func(*testing.T, *dice)) {
 	})
 }
 
-func FuzzRowsAreThoseOfBoxedValues(f *testing.F) {
+func FuzzRowsComeBack(f *testing.F) {
 	columns := sampleColumns()
 	fuzzSeeds(f, 100, func(t *testing.T, d *dice) {
-		var ours, theirs memoryBlobs
-		written := slices.Clone(columns)
-		written[d.below(len(written))].Virtual = true // so that readers need its fill
-		writer, reader, r := tableOf(written), tableOf(columns), drawRow(d)
-		stored := must(writer.format.Encode(t.Context(), r, nil, &theirs))
-		if got := must(value.EncodeRow(t.Context(), writer.columns, unboxRow(r), nil, &ours)); !bytes.Equal(got, stored) {
-			t.Fatalf("got %.200x, want %.200x", got, stored)
-		}
+		var blobs memoryBlobs
+		written, absent, r := slices.Clone(columns), d.below(len(columns)), drawRow(d)
+		written[absent].Virtual = true // so that readers need its fill
+		stored := must(value.EncodeRow(t.Context(), written, row.UnboxAll(r), nil, &blobs))
+		values := must(decode(columns, ordinalsOf(columns), stored, &blobs))
 		some := []int{value.Skip}
-		for _, i := range reader.all() {
+		for i := range columns {
 			if d.below(4) == 0 {
 				some = slices.Insert(some, d.below(len(some)), i)
 			}
 		}
-		reader.checkDecoding(t, some, stored, &ours)
-		reader.checkDecoding(t, reader.all(), stored, &ours)
-		if ours.reads > 0 {
+		checkPart(t, columns, some, stored, &blobs, values)
+		if blobs.reads > 0 {
 			t.Fatal("a decoder fetched a blob")
+		}
+		if fill := columns[absent].AppendField(nil, values[absent]); !bytes.Equal(fill, columns[absent].Fill) {
+			t.Fatalf("column %d is %.40v, which is not its fill", absent, values[absent])
+		}
+		for i, v := range values {
+			got := must(row.BoxFetched(t.Context(), samples[i].Type, v))
+			if i != absent && (reflect.TypeOf(got) != reflect.TypeOf(r[i]) || !row.Same(t.Context(), row.Unbox(got), row.Unbox(r[i]))) {
+				t.Fatalf("column %d: got %#.40v, want %#.40v", i, got, r[i])
+			}
 		}
 
 		// An update keeps some of the row's blobs, and copies the others.
-		held := stored.Blobs()[:d.below(len(stored.Blobs())+1)]
-		r = must(reader.format.Decoder(reader.all()).Decode(t.Context(), stored.Data(), stored.Blobs(), &theirs))
-		want := must(reader.format.Encode(t.Context(), r, held, &theirs))
-		values := must(reader.decode(reader.all(), stored, &ours))
-		if got := must(value.EncodeRow(t.Context(), reader.columns, values, held, &ours)); !bytes.Equal(got, want) {
-			t.Fatalf("after an update: got %.200x, want %.200x", got, want)
+		held, uploads := stored.Blobs()[:d.below(len(stored.Blobs())+1)], len(blobs.data)
+		updated := must(value.EncodeRow(t.Context(), columns, values, held, &blobs))
+		if copied := len(blobs.data) - uploads; copied != len(updated.Blobs())-len(held) {
+			t.Fatalf("an update that holds %d blobs of %d has uploaded %d", len(held), len(updated.Blobs()), copied)
 		}
-		for i, v := range unboxRow(r) {
-			if v.Form() != value.FormDocument && !value.Identical(v, values[i]) {
-				t.Fatalf("column %d differs when it is unboxed", i)
+		for i, v := range must(decode(columns, ordinalsOf(columns), updated, &blobs)) {
+			if !must(row.SameContents(t.Context(), v, values[i])) {
+				t.Fatalf("column %d differs after an update", i)
 			}
 		}
 	})
 }
 
 func FuzzDamagedRows(f *testing.F) {
-	tb, d := tableOf(sampleColumns()), newDice(2)
+	columns, d := sampleColumns(), newDice(2)
 	for range 100 {
-		data := must(tb.format.Encode(context.Background(), drawRow(d), nil, new(memoryBlobs))).Data()
+		data := must(columns.Encode(context.Background(), row.UnboxAll(drawRow(d)), nil, new(memoryBlobs))).Data()
 		data = slices.Clone(data[:d.below(min(len(data), 400))+1])
 		data[d.below(len(data))] = byte(d.integer())
 		f.Add(data, uint8(d.below(len(samples))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, column uint8) {
-		stored := kv.NewValue(data, base.BlobRef{})
-		tb.checkDecoding(t, tb.all(), stored, new(memoryBlobs))
-		tb.checkDecoding(t, []int{int(column) % len(samples)}, stored, new(memoryBlobs))
+		stored, one, blobs := kv.NewValue(data, base.BlobRef{}), []int{int(column) % len(samples)}, new(memoryBlobs)
+		decode(columns, one, stored, blobs)
+		whole, err := decode(columns, ordinalsOf(columns), stored, blobs)
+		if err == nil && !hasTwoFieldsForAColumn(data) {
+			checkPart(t, columns, one, stored, blobs, whole)
+		}
+		for len(data) > 0 && err == nil {
+			_, size := field.Read(data)
+			if size == 0 {
+				t.Fatalf("a row that ends with %x is accepted", data)
+			}
+			data = data[size:]
+		}
 	})
 }
 
@@ -242,27 +216,16 @@ func TestEveryCollation(t *testing.T) {
 	}
 }
 
-func TestAnUploadOutlivesItsBatch(t *testing.T) {
-	var blobs memoryBlobs
-	packet := bytes.Repeat([]byte("a"), field.MaxInlineBytes+1)
-	tb := tableOf([]row.Column{{ID: 1, Type: types.LongBlob}})
-	must(value.EncodeRow(t.Context(), tb.columns, []value.Value{value.Bytes(packet)}, nil, &blobs))
-	clear(packet)
-	if blobs.data[0][0] != 'a' {
-		t.Error("the upload borrows the value's bytes")
-	}
-}
-
 func TestARowHoldsAtMost256KiBOfItsValues(t *testing.T) {
 	const fieldBytes = 4 + 60_000 // with its tag and its length
-	var columns []row.Column
+	var columns row.Format
 	for id := range row.ColumnID(5) {
-		columns = append(columns, row.Column{ID: id, Type: types.LongBlob})
+		columns = append(columns, value.StoredColumn{ID: id, Type: typeOf(types.LongBlob)})
 	}
 	for blobs, total := range []int{256 << 10, 256<<10 + 1} {
 		values := slices.Repeat([]value.Value{value.Bytes(make([]byte, 60_000))}, 5)
 		values[0] = value.Bytes(make([]byte, total-4*fieldBytes))
-		if stored := must(value.EncodeRow(t.Context(), tableOf(columns).columns, values, nil, new(memoryBlobs))); len(stored.Blobs()) != blobs {
+		if stored := must(value.EncodeRow(t.Context(), columns, values, nil, new(memoryBlobs))); len(stored.Blobs()) != blobs {
 			t.Errorf("a row of %d bytes has %d blobs", total, len(stored.Blobs()))
 		}
 	}
@@ -270,7 +233,7 @@ func TestARowHoldsAtMost256KiBOfItsValues(t *testing.T) {
 
 func TestDecodingAllocatesNothing(t *testing.T) {
 	s := newSales()
-	r, decoder := make([]value.Value, len(s.columns)), must(value.NewDecoder(s.columns, s.all()))
+	r, decoder := make([]value.Value, len(s.columns)), value.NewDecoder(s.columns, ordinalsOf(s.columns))
 	var key []byte
 	allocations := testing.AllocsPerRun(10, func() {
 		decoder.Decode(r, s.rows[0], nil)

@@ -18,7 +18,7 @@ type StoredColumn struct {
 }
 
 // EncodeRow returns the stored form of a row, which has a value for each column, and uploads its large values.
-// The result borrows nothing. Each value has already been rounded, cut or refused as its column requires.
+// The result borrows nothing, but an upload keeps its bytes. Each value has already been rounded, cut or refused as its column requires.
 //
 // A Blob is kept only if it is one of held, the blobs of the row being replaced. Any other may have come from
 // a transaction that has ended or from another database, and nothing keeps it alive here, so its bytes are copied.
@@ -46,7 +46,7 @@ func EncodeRow(ctx context.Context, columns []StoredColumn, row []Value, held []
 				data = field.AppendBytes(data, c.ID, b)
 			} else {
 				unbounded := c.Type.Kind == KindText || c.Type.Kind == KindBlob || c.Type.Kind == KindJSON
-				candidates = append(candidates, field.Candidate{ID: c.ID, Bytes: b, Unbounded: unbounded, Borrowed: v.Form() == FormBytes})
+				candidates = append(candidates, field.Candidate{ID: c.ID, Bytes: b, Unbounded: unbounded})
 			}
 		}
 	}

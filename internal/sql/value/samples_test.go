@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/partial"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // This file draws boxed values of every type, and knows nothing of package value.
@@ -176,29 +177,28 @@ func drawRow(d *dice) (r sql.Row) {
 }
 
 // sampleColumns has a column for each sample. The IDs fall, and some take two bytes. Every third column has a fill.
-func sampleColumns() (columns []row.Column) {
+func sampleColumns() (columns row.Format) {
 	d := newDice(0)
 	for i, s := range samples {
-		c := row.Column{ID: row.ColumnID(2 * (len(samples) - i)), Type: s.Type}
+		c := value.StoredColumn{ID: row.ColumnID(2 * (len(samples) - i)), Type: typeOf(s.Type)}
 		if i%3 == 2 {
-			c.Fill = must(must(row.NewFormat([]row.Column{c})).AppendField(context.Background(), nil, 0, s.draw(d)))
+			c.Fill = must(row.Format{c}.AppendField(context.Background(), nil, 0, row.Unbox(s.draw(d))))
 		}
 		columns = append(columns, c)
 	}
 	return columns
 }
 
-// The boxed and the unboxed encoders share their primitives, so to agree with each other is not enough.
 // These digests are of what release 0.4.0 stores for the same values.
 func TestRowsAndKeysNeverChange(t *testing.T) {
-	format, d := must(row.NewFormat(sampleColumns())), newDice(1)
+	format, d := sampleColumns(), newDice(1)
 	rows, keys := sha256.New(), sha256.New()
 	for range 200 {
-		r := drawRow(d)
+		r := row.UnboxAll(drawRow(d))
 		rows.Write(must(format.Encode(t.Context(), r, nil, new(memoryBlobs))))
 		for i, s := range samples {
-			if codec, ok := sortkey.For(s.Type); ok {
-				keys.Write(must(codec.Append(t.Context(), nil, r[i], pick(d, 0, 1, 2, 300))))
+			if _, ok := sortkey.For(s.Type); ok {
+				keys.Write(value.AppendKey(nil, &format[i].Type, r[i], pick(d, 0, 1, 2, 300)))
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/invariants"
@@ -31,6 +32,9 @@ const (
 func (f Form) String() string {
 	return [...]string{"NULL", "Int", "Uint", "Decimal", "Float", "Datetime", "Duration", "Bytes", "Blob", "Document"}[f]
 }
+
+// Row is the values of a table's row, by the ordinals of its columns.
+type Row = []Value
 
 // Null is SQL's NULL, of any type.
 var Null Value
@@ -87,11 +91,13 @@ type Blob struct {
 	Ref    base.BlobRef
 	Source Blobs
 	Read   base.ChunkReader // of all or part of it
+	// Memo is for whoever reads it, to keep what it has fetched or has begun to.
+	Memo atomic.Value
 }
 
 // InBlob returns the value whose bytes are in a blob.
 func InBlob(ref base.BlobRef, source Blobs) Value {
-	return object(tagOf(FormBlob, 0), &Blob{ref, source, source.BlobReader(ref)})
+	return object(tagOf(FormBlob, 0), &Blob{Ref: ref, Source: source, Read: source.BlobReader(ref)})
 }
 
 // Blob reads a value of FormBlob. The result must not be modified.

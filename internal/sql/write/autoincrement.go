@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Drivers work out the ids of all the rows of an INSERT ... VALUES from the first, so those must be
@@ -22,13 +24,13 @@ type numbering struct {
 }
 
 // number gives a row its AUTO_INCREMENT value, if it asks for one.
-func (e *edit) number(values sql.Row) (drawn bool, err error) {
+func (e *edit) number(values value.Row) (drawn bool, err error) {
 	if e.auto < 0 {
 		return false, nil
 	}
 	r, given := e.run, values[e.auto]
-	if given != nil && (integer(given) != 0 || sql.LoadSqlMode(r.ctx).ModeEnabled(sql.NoAutoValueOnZero)) {
-		if _, unsigned := given.(uint64); unsigned || int64(integer(given)) > 0 {
+	if !given.IsNull() && (integer(given) != 0 || sql.LoadSqlMode(r.ctx).ModeEnabled(sql.NoAutoValueOnZero)) {
+		if given.Form() == value.FormUint || int64(integer(given)) > 0 {
 			r.lastUsed = max(r.lastUsed, integer(given))
 		}
 		return false, nil
@@ -43,7 +45,7 @@ func (e *edit) number(values sql.Row) (drawn bool, err error) {
 		next += ((r.lastUsed-next)/step + 1) * step
 	}
 	r.lastUsed = max(r.lastUsed, next)
-	return true, e.put(values, e.auto, next, types.Uint64, r.applying)
+	return true, e.put(values, e.auto, value.Uint(next), types.Uint64, r.applying)
 }
 
 func (r *run) numbersWanted() int {
@@ -54,24 +56,22 @@ func (r *run) numbersWanted() int {
 }
 
 // noteInsertID keeps for the client the first number that was drawn and stored, or else that of the last row.
-func (e *edit) noteInsertID(values sql.Row, drawn bool) {
+func (e *edit) noteInsertID(values value.Row, drawn bool) {
 	if e.auto >= 0 && !e.run.generated {
 		e.run.insertID, e.run.generated = integer(values[e.auto]), drawn
 	}
 }
 
 // integer returns the value of an AUTO_INCREMENT column in two's complement.
-func integer(v any) uint64 {
-	switch v := v.(type) {
-	case nil:
-		return 0
-	case uint64:
-		return v
-	case int64:
-		return uint64(v)
-	case int32:
-		return uint64(v)
+func integer(v value.Value) uint64 {
+	switch v.Form() {
+	case value.FormUint:
+		return v.Uint()
+	case value.FormInt:
+		return uint64(v.Int())
+	case value.FormFloat:
+		n, _, _ := types.Int64.Convert(context.Background(), v.Float())
+		return integer(row.Unbox(n))
 	}
-	n, _, _ := types.Int64.Convert(context.Background(), v)
-	return integer(n)
+	return 0
 }

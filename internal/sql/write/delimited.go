@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // maxLineBytes leaves room for the largest value among others.
@@ -30,10 +31,11 @@ type delimited struct {
 	err    error // the first that was not the end of the file
 	room   int   // bytes that the current line may still have
 
-	special [256]bool // the bytes that begin a terminator, a quote or an escape
-	text    []byte    // the last field's, for the next to use
-	fields  []any     // the last line's, likewise
-	width   int       // how many fields a line should have
+	special [256]bool     // the bytes that begin a terminator, a quote or an escape
+	text    []byte        // the last field's, for the next to use
+	fields  []value.Value // the last line's, likewise
+	arena   value.Arena   // for the text of fields. It is never reset, since their rows may be queued.
+	width   int           // how many fields a line should have
 }
 
 func newDelimited(format *plan.File, width int, file io.Reader) *delimited {
@@ -110,9 +112,9 @@ func (d *delimited) hidesDelimiter() bool {
 	return slices.ContainsFunc(character[1:], func(c byte) bool { return d.special[c] && c < utf8.RuneSelf })
 }
 
-// line returns the fields of the next line, each a string or nil, and whether it had more than
+// line returns the fields of the next line, each a string or NULL, and whether it had more than
 // its width, or else io.EOF. If lines have no terminator, each ends when it has its width.
-func (d *delimited) line() (_ []any, surplus bool, _ error) {
+func (d *delimited) line() (_ []value.Value, surplus bool, _ error) {
 	for prefix := d.format.LinesStartingBy; prefix != "" && !d.atEnd() && !d.skip(prefix); {
 		d.take()
 	}
@@ -122,7 +124,7 @@ func (d *delimited) line() (_ []any, surplus bool, _ error) {
 	d.room, d.fields = maxLineBytes, d.fields[:0]
 	more := true
 	for more && len(d.fields) < d.width && !d.atEnd() {
-		var field any
+		var field value.Value
 		field, more = d.field()
 		d.fields = append(d.fields, field)
 	}
@@ -159,7 +161,7 @@ func (d *delimited) takeEscaped() (_ byte, escapedN bool) {
 	return c, c == 'N'
 }
 
-func (d *delimited) field() (_ any, more bool) {
+func (d *delimited) field() (_ value.Value, more bool) {
 	quote, escape := d.format.EnclosedBy, d.format.EscapedBy
 	text := d.text[:0]
 	quoted, escapedN := d.skip(quote), false
@@ -169,7 +171,7 @@ func (d *delimited) field() (_ any, more bool) {
 			d.err = fmt.Errorf("a line of the file is %w: the limit is %d MiB", base.ErrTooLarge, maxLineBytes>>20)
 		}
 		if quoted && d.atEnd() {
-			return quote + string(text), false // it was no quote after all
+			return value.Text(quote + string(text)), false // it was no quote after all
 		}
 		closing := quoted && d.skip(quote)
 		if closing && escape == quote && d.atEnd() {
@@ -194,7 +196,7 @@ func (d *delimited) field() (_ any, more bool) {
 	}
 	d.text = text
 	if escapedN && len(text) == 1 || quote != "" && !quoted && string(text) == "NULL" {
-		return nil, more
+		return value.Null, more
 	}
-	return string(text), more
+	return d.arena.Keep(value.Bytes(text)), more
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // edit is a target during one run.
@@ -26,43 +27,35 @@ type edit struct {
 }
 
 // show lets expressions read a row.
-func (e *edit) show(first expr.ColumnID, values sql.Row) {
-	for i, v := range values {
-		e.run.env.Columns[int(first)+i] = row.Unbox(v)
-	}
-}
+func (e *edit) show(first expr.ColumnID, values value.Row) { copy(e.run.env.Columns[first:], values) }
 
 // assign evaluates an expression into a column, where later expressions see it.
-func (e *edit) assign(values sql.Row, ordinal int, value expr.Expr, number int) error {
-	v, err := value.Eval(e.run.env)
+func (e *edit) assign(values value.Row, ordinal int, assigned expr.Expr, number int) error {
+	v, err := assigned.Eval(e.run.env)
 	if err == nil {
 		err = e.run.badValue()
 	}
 	if err != nil {
 		return err
 	}
-	v, from := expr.AssignedPadding(value).Assigned(v, value.Type(), e.columns[ordinal].Type)
-	boxed, err := row.Box(e.run.ctx, from, v)
-	if err != nil {
-		return err
-	}
-	return e.put(values, ordinal, boxed, from, number)
+	v, from := expr.AssignedPadding(assigned).Assigned(v, assigned.Type(), e.columns[ordinal].Type)
+	return e.put(values, ordinal, v, from, number)
 }
 
-func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int) error {
+func (e *edit) put(values value.Row, ordinal int, v value.Value, from sql.Type, number int) error {
 	exact := v
 	v, misfit, err := e.rows.Convert(ordinal, v, from, number)
-	if v == nil && err == nil && !e.columns[ordinal].Nullable && ordinal != e.auto && !e.fires(false, plan.Insert) && !e.fires(false, plan.Update) {
+	if v.IsNull() && err == nil && !e.columns[ordinal].Nullable && ordinal != e.auto && !e.fires(false, plan.Insert) && !e.fires(false, plan.Update) {
 		v, err = e.insteadOfNull(ordinal)
 	}
 	if err != nil {
 		return err
 	}
 	if misfit == nil && e.notesRounding(ordinal, from) {
-		expr.NoteRounding(e.run.env, row.Unbox(exact), from, row.Unbox(v), e.columns[ordinal].Name, number)
+		expr.NoteRounding(e.run.env, exact, from, v, e.columns[ordinal].Name, number)
 	}
 	e.noteRounding(ordinal, values[ordinal], v, exact, from)
-	values[ordinal], e.run.env.Columns[int(e.Row)+ordinal] = v, row.Unbox(v)
+	values[ordinal], e.run.env.Columns[int(e.Row)+ordinal] = v, v
 	return e.run.tolerate(misfit)
 }
 
@@ -82,15 +75,15 @@ func (e *edit) notesRounding(ordinal int, sum sql.Type) bool {
 }
 
 // fillWithoutDefault is for a column that is to have its default, and has none.
-func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
+func (e *edit) fillWithoutDefault(values value.Row, ordinal int) error {
 	c := e.columns[ordinal]
 	switch {
 	case c.Nullable:
-		values[ordinal] = nil
+		values[ordinal] = value.Null
 	case types.IsEnum(c.Type):
-		values[ordinal] = uint16(1)
+		values[ordinal] = value.Uint(1)
 	default:
-		values[ordinal] = expr.ImplicitDefault(e.run.ctx, c.Type)
+		values[ordinal] = e.zero(ordinal)
 	}
 	if types.IsEnum(c.Type) || slices.Contains(e.defaultless, ordinal) {
 		return nil
@@ -104,9 +97,9 @@ func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
 }
 
 // fillNulls deals with the NULLs that were left for a trigger to repair.
-func (e *edit) fillNulls(values sql.Row, except int) (err error) {
+func (e *edit) fillNulls(values value.Row, except int) (err error) {
 	for i := range e.columns {
-		if c := &e.columns[i]; values[i] != nil || c.Nullable || c.Generated != "" || i == except {
+		if c := &e.columns[i]; !values[i].IsNull() || c.Nullable || c.Generated != "" || i == except {
 			continue
 		}
 		if values[i], err = e.insteadOfNull(i); err != nil {
@@ -118,18 +111,23 @@ func (e *edit) fillNulls(values sql.Row, except int) (err error) {
 
 // insteadOfNull refuses a NULL where none may be, or returns the type's zero. Outside strict mode MySQL
 // still refuses it in an INSERT of one row.
-func (e *edit) insteadOfNull(ordinal int) (any, error) {
+func (e *edit) insteadOfNull(ordinal int) (value.Value, error) {
 	c := e.columns[ordinal]
 	err := sqlerr.NotNull.New("Column '%s' cannot be null", c.Name)
 	if !e.run.lenient() || e.run.singleRow && !e.run.Ignore || types.IsGeometry(c.Type) {
-		return nil, err
+		return value.Null, err
 	}
 	e.run.warn(err)
-	return expr.ImplicitDefault(e.run.ctx, c.Type), nil
+	return e.zero(ordinal), nil
+}
+
+// zero returns a column's implicit default.
+func (e *edit) zero(ordinal int) value.Value {
+	return row.Unbox(expr.ImplicitDefault(e.run.ctx, e.columns[ordinal].Type))
 }
 
 // generate completes a row.
-func (e *edit) generate(values sql.Row, notes bool) error {
+func (e *edit) generate(values value.Row, notes bool) error {
 	misfit, err := e.rows.Generate(values, e.run.applying, notes)
 	if err != nil {
 		return err
@@ -142,7 +140,7 @@ func (e *edit) fires(after bool, event plan.WriteKind) bool {
 }
 
 // fireBefore lets triggers see the generated columns of a row, and change the others.
-func (e *edit) fireBefore(event plan.WriteKind, old, values sql.Row) error {
+func (e *edit) fireBefore(event plan.WriteKind, old, values value.Row) error {
 	if !e.fires(false, event) {
 		return nil
 	} else if values == nil {
@@ -170,7 +168,7 @@ func (e *edit) fireBefore(event plan.WriteKind, old, values sql.Row) error {
 	return nil
 }
 
-func (e *edit) fireAfter(event plan.WriteKind, old, values sql.Row) error {
+func (e *edit) fireAfter(event plan.WriteKind, old, values value.Row) error {
 	if !e.fires(true, event) {
 		return nil
 	}
@@ -179,7 +177,7 @@ func (e *edit) fireAfter(event plan.WriteKind, old, values sql.Row) error {
 
 // fire first fails a write that has met a bad value. The triggers' own warnings are no reason to fail,
 // and are not the statement's, so no handler of its caller sees them.
-func (e *edit) fire(at plan.Moment, old, values sql.Row) error {
+func (e *edit) fire(at plan.Moment, old, values value.Row) error {
 	r := e.run
 	if err := r.judgeWarnings(); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -94,15 +95,15 @@ func commutingPart(n *plan.Write, ordinal int, sum sql.Type) txn.Parts {
 // showUnlessCounted is for a row whose increments may have come to nothing, since whether it counts as changed
 // then depends on the values that it had. So does the success of an increment that is large for its type, or
 // that takes from a small unsigned number. Other increments can overflow only from values that a Writer does not hide.
-func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
+func (e *edit) showUnlessCounted(old plan.StoredRow, values value.Row) error {
 	moved := func(i int) bool { return !row.Same(e.run.ctx, old.Values[i], values[i]) }
 	mayFail := func(i int) bool {
-		if old.Values[i] == nil || values[i] == nil {
+		if old.Values[i].IsNull() || values[i].IsNull() {
 			return false
 		}
 		t := e.columns[i].Type
-		from, room := expr.Approximate(row.Unbox(old.Values[i]), t), expr.Headroom(t)
-		step := expr.Approximate(row.Unbox(values[i]), t) - from
+		from, room := expr.Approximate(old.Values[i], t), expr.Headroom(t)
+		step := expr.Approximate(values[i], t) - from
 		if types.IsUnsigned(t) && types.IsInteger(t) && -room <= step && step < 0 && from <= room {
 			e.rows.TakesFrom(old.Key, i, int64(-step))
 			return false
@@ -118,13 +119,13 @@ func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
 
 // noteRounding looks out for an increment that might have left another value as it was.
 // Halves are rounded away from zero, so adding 0.5 takes the integer 4 to 5, but leaves -1 at -1.
-func (e *edit) noteRounding(ordinal int, old, stored, sum any, sumType sql.Type) {
-	if old == nil || stored == nil || !slices.Contains(e.counters, ordinal) || sum == nil || !types.IsNumber(sumType) || types.IsInteger(sumType) {
+func (e *edit) noteRounding(ordinal int, old, stored, sum value.Value, sumType sql.Type) {
+	if old.IsNull() || stored.IsNull() || !slices.Contains(e.counters, ordinal) || sum.IsNull() || !types.IsNumber(sumType) || types.IsInteger(sumType) {
 		return
 	}
 	t := e.columns[ordinal].Type
-	to := expr.Approximate(row.Unbox(stored), t)
-	step, rounding := to-expr.Approximate(row.Unbox(old), t), to-expr.Approximate(row.Unbox(sum), sumType)
+	to := expr.Approximate(stored, t)
+	step, rounding := to-expr.Approximate(old, t), to-expr.Approximate(sum, sumType)
 	step = math.Abs(step)
 	unmeasured := step <= math.Abs(to)/(1<<48)                            // these doubles are too coarse to show the rounding
 	absorbed := types.IsFloat(sumType) && step < expr.Headroom(t)/(1<<51) // a sum in doubles would lose it beside a larger value

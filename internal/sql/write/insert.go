@@ -8,6 +8,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // insertion is what is known of an INSERT or a REPLACE before it runs.
@@ -61,10 +62,10 @@ func newInsertion(n *plan.Write, t target) insertion {
 }
 
 // prepareNew is the first stage for a new row. It is given values for the Fields, and expressions for the Columns.
-func (r *run) prepareNew(fields []any, types []sql.Type, values []expr.Expr) (err error) {
+func (r *run) prepareNew(fields []value.Value, types []sql.Type, values []expr.Expr) (err error) {
 	r.records++
 	e := &r.edits[0]
-	p := pending{number: r.records, row: make(sql.Row, len(e.columns))}
+	p := pending{number: r.records, row: make(value.Row, len(e.columns))}
 	clear(r.env.Columns[e.Row:][:len(p.row)])
 	if r.readsRow {
 		if err := e.showDefaults(p.number); err != nil {
@@ -101,21 +102,21 @@ func (r *run) prepareNew(fields []any, types []sql.Type, values []expr.Expr) (er
 
 // showDefaults gives each column the value that it has for an expression which reads it before it is assigned.
 func (e *edit) showDefaults(number int) error {
-	values := make(sql.Row, len(e.columns))
+	values := make(value.Row, len(e.columns))
 	for i, c := range e.columns {
 		if value := e.Defaults[i]; value != nil && !e.run.computed[i] && !expr.Volatile(value) {
 			if err := e.assign(values, i, value, number); err != nil {
 				return err
 			}
 		} else if !c.Nullable {
-			values[i] = expr.ImplicitDefault(e.run.ctx, c.Type)
+			values[i] = e.zero(i)
 		}
 	}
 	e.show(e.Row, values)
 	return nil
 }
 
-func (e *edit) takeFields(p *pending, fields []any, types []sql.Type) (err error) {
+func (e *edit) takeFields(p *pending, fields []value.Value, types []sql.Type) (err error) {
 	r := e.run
 	for i, field := range r.Fields {
 		switch {
@@ -124,7 +125,7 @@ func (e *edit) takeFields(p *pending, fields []any, types []sql.Type) (err error
 		case field.Ordinal >= 0:
 			err = e.takeField(p, field.Ordinal, fields[i], types[i])
 		case field.Variable != "":
-			err = r.ctx.SetUserVariable(r.ctx, field.Variable, fields[i], types[i])
+			err = r.setVariable(field.Variable, fields[i], types[i])
 		}
 		if err != nil {
 			return err
@@ -156,7 +157,7 @@ func (e *edit) fillDefaults(p *pending, ordinals []int) error {
 
 func (e *edit) fillMissing(p *pending) error {
 	for _, i := range p.missing {
-		if p.row[i] == nil { // or a trigger has given it a value
+		if p.row[i].IsNull() { // or a trigger has given it a value
 			if err := e.fillWithoutDefault(p.row, i); err != nil {
 				return err
 			}
@@ -198,15 +199,15 @@ func (e *edit) applyInsert(p *pending) error {
 }
 
 // fireBeforeInsert shows the triggers 0 for an AUTO_INCREMENT value that is yet to be drawn.
-func (e *edit) fireBeforeInsert(values sql.Row) error {
-	if e.auto < 0 || values[e.auto] != nil {
+func (e *edit) fireBeforeInsert(values value.Row) error {
+	if e.auto < 0 || !values[e.auto].IsNull() {
 		return e.fireBefore(plan.Insert, nil, values)
 	}
-	zero := e.columns[e.auto].Type.Zero()
+	zero := e.zero(e.auto)
 	values[e.auto] = zero
 	err := e.fireBefore(plan.Insert, nil, values)
-	if values[e.auto] == zero {
-		values[e.auto] = nil
+	if value.Identical(values[e.auto], zero) {
+		values[e.auto] = value.Null
 	}
 	return err
 }
@@ -264,7 +265,7 @@ func (e *edit) upsert(p *pending, existing plan.StoredRow) error {
 }
 
 // finish follows the write of a row, with its AFTER triggers and RETURNING. Either row may be nil.
-func (e *edit) finish(event plan.WriteKind, old, values sql.Row) (err error) {
+func (e *edit) finish(event plan.WriteKind, old, values value.Row) (err error) {
 	r := e.run
 	if err := e.fireAfter(event, old, values); err != nil || len(r.Returning) == 0 {
 		return err

@@ -9,8 +9,10 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -41,7 +43,7 @@ func (r *run) readFile() (err error) {
 	}
 	charsets, fieldTypes := r.describeFields()
 	for err == nil {
-		var fields []any
+		var fields []value.Value
 		var surplus bool
 		if fields, surplus, err = lines.line(); err == io.EOF {
 			return nil
@@ -77,19 +79,12 @@ func (r *run) describeFields() (charsets []sql.CharacterSetID, fieldTypes []sql.
 
 // decodeFields turns text into UTF-8. Even with IGNORE it refuses a column a field that is no text in
 // its character set: the whole file is then in another, and each value would be cut at its first accent.
-func (r *run) decodeFields(fields []any, charsets []sql.CharacterSetID) error {
+func (r *run) decodeFields(fields []value.Value, charsets []sql.CharacterSetID) error {
 	for i, charset := range charsets[:min(len(fields), len(charsets))] {
-		raw, ok := fields[i].(string)
-		toVariable := r.Fields[i].Variable != ""
-		switch {
-		case !ok:
-		case charset == sql.CharacterSet_binary && toVariable:
-			fields[i] = []byte(raw)
-		case charset == sql.CharacterSet_binary:
-		default:
-			if text, valid := expr.Decode(charset, raw); valid {
-				fields[i] = text
-			} else if !toVariable { // whose bytes may be on their way to a BLOB
+		if !fields[i].IsNull() && charset != sql.CharacterSet_binary {
+			if text, valid := expr.Decode(charset, fields[i].Text()); valid {
+				fields[i] = value.Text(text)
+			} else if r.Fields[i].Variable == "" { // whose bytes may be on their way to a BLOB
 				return invalidText.New("Invalid %s character string for column '%s' at row %d; name the file's encoding with CHARACTER SET",
 					charset.Name(), r.targets[0].columns[r.Fields[i].Ordinal].Name, r.records+1)
 			}
@@ -98,24 +93,33 @@ func (r *run) decodeFields(fields []any, charsets []sql.CharacterSetID) error {
 	return nil
 }
 
+func (r *run) setVariable(name string, v value.Value, t sql.Type) error {
+	boxed, err := row.Box(r.ctx, t, v.Clone())
+	if err != nil {
+		return err
+	}
+	return r.ctx.SetUserVariable(r.ctx, name, boxed, t)
+}
+
 func holdsBytes(t sql.Type) bool {
 	return !types.IsTextOnly(t) && !types.IsEnum(t) && !types.IsSet(t) && !types.IsJSON(t)
 }
 
 // takeField gives a column its value from a file, or from a list of literals.
-func (e *edit) takeField(p *pending, ordinal int, v any, from sql.Type) error {
+func (e *edit) takeField(p *pending, ordinal int, v value.Value, from sql.Type) error {
 	c, ctx := &e.columns[ordinal], e.run.ctx
-	switch text, isText := v.(string); {
+	switch {
 	case e.run.File == nil:
-	case v == nil && !c.Nullable && types.IsTimestampType(c.Type):
+	case v.IsNull() && !c.Nullable && types.IsTimestampType(c.Type):
 		unit := timespan.Of(c.Type.(sql.DatetimeType).Precision()).Unit()
-		v, from = zone.Of(ctx).Clock(ctx.QueryTime()).Truncate(unit), c.Type
-	case isText && (types.IsTime(c.Type) || c.Type.Type() == sqltypes.Time):
-		var known bool
-		if v, known = timeInFile(text, c.Type); !known {
+		v, from = value.Time(zone.Of(ctx).Clock(ctx.QueryTime()).Truncate(unit)), c.Type
+	case v.Form() == value.FormBytes && (types.IsTime(c.Type) || c.Type.Type() == sqltypes.Time):
+		text, known := timeInFile(v.Text(), c.Type)
+		if !known {
 			return sqlerr.Unsupported.New("The time '%.64s' for column '%s' at row %d is in a form that is not supported; "+
-				"load it into a variable, and SET the column with STR_TO_DATE", text, c.Name, p.number)
+				"load it into a variable, and SET the column with STR_TO_DATE", v.Text(), c.Name, p.number)
 		}
+		v = value.Text(text)
 	}
 	return e.put(p.row, ordinal, v, from, p.number)
 }
@@ -133,8 +137,8 @@ func (e *edit) takeMissingField(p *pending, field plan.Field) error {
 	}
 	switch c := e.columns[field.Ordinal]; {
 	case c.AutoIncrement, c.Nullable && !c.HasConstantDefault, !c.Nullable && (types.IsTimestampType(c.Type) || types.IsGeometry(c.Type)):
-		return e.takeField(p, field.Ordinal, nil, c.Type)
+		return e.takeField(p, field.Ordinal, value.Null, c.Type)
 	default:
-		return e.takeField(p, field.Ordinal, expr.ImplicitDefault(r.ctx, c.Type), c.Type)
+		return e.takeField(p, field.Ordinal, e.zero(field.Ordinal), c.Type)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
-	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/value"
@@ -25,7 +24,7 @@ type pending struct {
 	target int
 	number int // of the input's row, from 1
 	old    plan.StoredRow
-	row    sql.Row
+	row    value.Row
 	queued bool // so other rows may have changed it since it was read
 
 	missing  []int         // the columns of a new row that need a value, and have none
@@ -35,6 +34,7 @@ type pending struct {
 
 type queue struct {
 	waiting    []pending
+	arena      value.Arena // of their strings
 	queueBytes int64
 	seenBytes  int64
 	cold       bool // a row has waited for the store since pages were last prefetched
@@ -52,6 +52,9 @@ func (r *run) push(p pending) (err error) {
 		return err
 	}
 	p.queued, p.warnings = true, r.toQueue(p.warnings)
+	if p.old.Values == nil { // or else it borrows from the stored row, which it holds anyway
+		p.row, p.carried = r.arena.AppendUnpinned(p.row[:0], p.row...), r.arena.AppendUnpinned(p.carried[:0], p.carried...)
+	}
 	bytes := p.bytes(r.memory)
 	if err := r.memory.Hold(bytes); err != nil {
 		return err
@@ -134,12 +137,5 @@ func (r *run) releaseMemory() {
 func (p *pending) bytes(m Memory) int64 {
 	const pendingBytes, warningBytes = 256, 128
 	return int64(pendingBytes+len(p.old.Key)+len(p.old.Stored)+warningBytes*len(p.warnings)) +
-		m.RowBytes(p.old.Values) + m.RowBytes(p.row) + carriedBytes(p.carried)
-}
-
-func carriedBytes(carried []value.Value) (bytes int64) {
-	for _, v := range carried {
-		bytes += expr.ValueBytes(v)
-	}
-	return bytes
+		m.RowBytes(p.old.Values) + m.RowBytes(p.row) + m.RowBytes(p.carried)
 }

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
-	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // prepareFound is the first stage for one row of the input of an UPDATE or a DELETE.
@@ -68,7 +66,7 @@ func (e *edit) unseenKey() ([]byte, error) {
 }
 
 // assignAll returns old with the assignments made from left to right. Each sees those before it.
-func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
+func (e *edit) assignAll(old value.Row, number int) (values value.Row, err error) {
 	values = slices.Clone(old)
 	e.show(e.Row, old)
 	for _, set := range e.Set {
@@ -78,9 +76,9 @@ func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
 		case e.Defaults[set.Ordinal] != nil:
 			err = e.assign(values, set.Ordinal, e.Defaults[set.Ordinal], number)
 		case c.Nullable && !c.NoDefault:
-			values[set.Ordinal] = nil
+			values[set.Ordinal] = value.Null
 		case c.AutoIncrement:
-			values[set.Ordinal] = expr.ImplicitDefault(e.run.ctx, c.Type)
+			values[set.Ordinal] = e.zero(set.Ordinal)
 		default:
 			err = e.fillWithoutDefault(values, set.Ordinal)
 		}
@@ -88,17 +86,17 @@ func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
 			return nil, err
 		}
 		seen := values[set.Ordinal]
-		if c := &e.columns[set.Ordinal]; seen == nil && !c.Nullable && !e.fires(false, plan.Update) { // as fillNulls will have it, unless that fails
-			seen = expr.ImplicitDefault(e.run.ctx, c.Type)
+		if c := &e.columns[set.Ordinal]; seen.IsNull() && !c.Nullable && !e.fires(false, plan.Update) { // as fillNulls will have it, unless that fails
+			seen = e.zero(set.Ordinal)
 		}
-		e.run.env.Columns[int(e.Row)+set.Ordinal] = row.Unbox(seen)
+		e.run.env.Columns[int(e.Row)+set.Ordinal] = seen
 	}
 	return values, nil
 }
 
 // refresh reads a row again, which a trigger, a cascade or another mention of its table may have changed.
 // What the statement has not changed in values, which may be nil, follows. It reports whether the row still exists.
-func (e *edit) refresh(old *plan.StoredRow, values sql.Row) (bool, error) {
+func (e *edit) refresh(old *plan.StoredRow, values value.Row) (bool, error) {
 	now, err := e.rows.Fetch(old.Key, e.readsVirtual, e.unused)
 	if err != nil || now.Values == nil || bytes.Equal(now.Stored, old.Stored) {
 		return now.Values != nil, err
@@ -131,7 +129,7 @@ func (e *edit) applyUpdate(p *pending) error {
 
 // regenerate completes a row that has been assigned to. To MySQL an upsert assigns to every generated column.
 // One that a trigger has been shown with a new value does not go back to its old one.
-func (e *edit) regenerate(old, values sql.Row) error {
+func (e *edit) regenerate(old, values value.Row) error {
 	if err := e.run.judgeWarnings(); err != nil || !e.generates {
 		return err
 	}
@@ -143,7 +141,7 @@ func (e *edit) regenerate(old, values sql.Row) error {
 }
 
 // update replaces old with values, which it completes.
-func (e *edit) update(old plan.StoredRow, values sql.Row) error {
+func (e *edit) update(old plan.StoredRow, values value.Row) error {
 	r := e.run
 	r.matched++
 	triggered := e.fires(false, plan.Update)
@@ -191,7 +189,7 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 }
 
 // differ compares exactly, so that a change from 'a' to 'A' is one. It fetches large values only if all else is the same.
-func (e *edit) differ(a, b sql.Row) (bool, error) {
+func (e *edit) differ(a, b value.Row) (bool, error) {
 	var large []int
 	for i := range e.columns {
 		switch {

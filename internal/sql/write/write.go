@@ -23,6 +23,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/spelling"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Input runs the input of a plan.Write.
@@ -32,7 +33,7 @@ type Input func(env *expr.Env, yield func() error) error
 type Memory interface {
 	Hold(bytes int64) error
 	Release(bytes int64)
-	RowBytes(row []any) int64
+	RowBytes(row value.Row) int64
 }
 
 // Program is a plan.Write that is ready to run. It is immutable, so sessions share it.
@@ -246,7 +247,7 @@ func (r *run) prepareAll() (err error) {
 	case r.File != nil:
 		return r.readFile()
 	case r.Literals != nil:
-		return r.Literals.Each(r.ctx, func(values []any, types []sql.Type) error { return r.prepareNew(values, types, nil) })
+		return r.Literals.Each(r.ctx, func(values []value.Value, types []sql.Type) error { return r.prepareNew(values, types, nil) })
 	case r.input != nil:
 		return r.input(r.env, func() error { return r.prepareNew(nil, nil, r.Rows[0]) })
 	}

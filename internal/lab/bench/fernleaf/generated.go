@@ -113,19 +113,11 @@ func (w *world) photoRow(table tableEncoder, id int64) kv.Value {
 // "varve check" finds any difference.
 type tableEncoder struct {
 	*catalog.Table
-	format *row.Format
+	format row.Format
 }
 
 func newTableEncoder(table *catalog.Table) (tableEncoder, error) {
-	columns := make([]row.Column, len(table.Columns))
-	for i, c := range table.Columns {
-		columnType, err := c.Type.SQL()
-		if err != nil {
-			return tableEncoder{}, err
-		}
-		columns[i] = row.Column{ID: c.ID, Type: columnType}
-	}
-	format, err := row.NewFormat(columns)
+	format, err := table.Format()
 	return tableEncoder{table, format}, err
 }
 
@@ -134,7 +126,7 @@ func (e tableEncoder) key(index int, part int64) []byte {
 }
 
 func (e tableEncoder) row(values ...any) kv.Value {
-	value, err := e.format.Encode(context.Background(), values, nil, nil)
+	value, err := e.format.Encode(context.Background(), row.UnboxAll(values), nil, nil)
 	if err != nil {
 		panic(fmt.Sprintf("fernleaf: generated a bad row of %s: %v", e.Name, err))
 	}

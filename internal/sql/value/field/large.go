@@ -50,7 +50,6 @@ type Candidate struct {
 	ID        ID
 	Bytes     []byte
 	Unbounded bool // its column is a TEXT, a BLOB or JSON
-	Borrowed  bool // its bytes may change later, so only a copy can be uploaded
 }
 
 // rank orders values by their claim to stay in the row: VARCHARs first, then by size.
@@ -72,9 +71,6 @@ func Finish(ctx context.Context, data []byte, blobs []base.BlobRef, candidates [
 		if fits || KeepsInRow(up) {
 			data = AppendBytes(data, c.ID, c.Bytes)
 			continue
-		}
-		if c.Borrowed {
-			c.Bytes = slices.Clone(c.Bytes)
 		}
 		ref, err := up.Upload(ctx, c.Bytes)
 		if err != nil {

@@ -1,0 +1,32 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/varvedb/varve/internal/sql/value"
+)
+
+// rowList is rows of one width in memory, numbered from 0. It grows by chunks, so no row is ever moved, and it holds no page of the tree.
+type rowList struct {
+	width, count int
+	chunks       [][]value.Value
+	arena        value.Arena
+}
+
+const chunkRows = 256
+
+// add appends a copy of a row.
+func (l *rowList) add(row []value.Value) {
+	if l.count == 0 {
+		l.chunks = append(l.chunks, nil) // most lists are short
+	} else if l.count%chunkRows == 0 {
+		l.chunks = append(l.chunks, make([]value.Value, 0, chunkRows*l.width))
+	}
+	last := &l.chunks[len(l.chunks)-1]
+	*last = l.arena.AppendUnpinned(*last, row...)
+	l.count++
+}
+
+func (l *rowList) at(n int) []value.Value {
+	return slices.Clip(l.chunks[n/chunkRows][n%chunkRows*l.width:][:l.width])
+}

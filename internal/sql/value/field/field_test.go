@@ -1,0 +1,34 @@
+package field
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// A varint is read in three ways, by its length and by how near it is to the end of the row.
+func TestNumbersOfEveryLengthAreReadAnywhereInARow(t *testing.T) {
+	for shift := range 64 {
+		for _, n := range []int64{1 << shift, 1<<shift - 1, -1 << shift, 0x5555555555555555 >> shift} {
+			for after := range 10 {
+				whole := AppendNumber(nil, 1, n)
+				if f, size := Read(append(whole, make([]byte, after)...)); f.Number != n || size != len(whole) {
+					t.Fatalf("%d before %d bytes is read as %d, in %d bytes", n, after, f.Number, size)
+				} else if _, size := Read(whole[:len(whole)-1]); size != 0 {
+					t.Fatalf("%d is read without its last byte", n)
+				}
+			}
+		}
+	}
+}
+
+func TestAnyBytesAreReadAsTheStandardLibraryReadsThem(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		data := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0x7f, 0x80, 0x81, 0xaa, 0xff, 0xff, 0xff}), 0, 12).Draw(t, "data")
+		want, wantSize := binary.Varint(data)
+		if f, size := Read(append([]byte{byte(Number)}, data...)); wantSize <= 0 && size != 0 || wantSize > 0 && (f.Number != want || size != 1+wantSize) {
+			t.Fatalf("got %d in %d bytes, want %d in %d", f.Number, size, want, wantSize)
+		}
+	})
+}
