@@ -17,7 +17,7 @@ type cursor struct {
 	span    kv.Span
 	dir     kv.Direction
 	started bool
-	path    []frame // from the root down
+	path    []frame // down from the first node that has several children in the span
 	climbs  int     // interior pages finished so far
 }
 
@@ -41,15 +41,9 @@ type stretch struct {
 func (c *cursor) next(ctx context.Context) (stretch, error) {
 	if !c.started {
 		c.started = true
-		if c.tree.root.Level == 0 {
-			return stretch{leaf: c.tree.root, span: c.span}, nil
+		if s, err := c.descend(ctx); err != nil || c.path == nil {
+			return s, err
 		}
-		n, err := c.tree.read(ctx, c.tree.root)
-		if err != nil {
-			return stretch{}, Locate(err, c.span)
-		}
-		c.path = make([]frame, 0, c.tree.root.Level)
-		c.push(n, stretch{span: c.span})
 	}
 	for len(c.path) > 0 {
 		f := &c.path[len(c.path)-1]
@@ -71,9 +65,29 @@ func (c *cursor) next(ctx context.Context) (stretch, error) {
 		if f.Level() == 1 {
 			return s, nil
 		}
-		c.push(n, s)
+		c.path = append(c.path, c.frameOf(n, s))
 	}
 	return stretch{}, nil
+}
+
+// descend goes down from the root for as long as the span lies in one child, since the cursor need never come back
+// to such a node. It returns the stretch if the span lies in one leaf, as most do. Otherwise it begins the path.
+func (c *cursor) descend(ctx context.Context) (s stretch, _ error) {
+	for s = (stretch{leaf: c.tree.root, span: c.span}); s.leaf.Level > 0; {
+		n, err := c.tree.read(ctx, s.leaf)
+		if err != nil {
+			return stretch{}, Locate(err, s.span)
+		}
+		f := c.frameOf(n, s)
+		if f.left > 1 {
+			c.path = append(make([]frame, 0, n.Level()), f)
+			break
+		}
+		if s, err = c.stretch(&f); err != nil {
+			return stretch{}, err
+		}
+	}
+	return s, nil
 }
 
 // stretch describes f's next child, be it a leaf or not.
@@ -87,13 +101,13 @@ func (c *cursor) stretch(f *frame) (stretch, error) {
 	return s, err
 }
 
-func (c *cursor) push(n node, above stretch) {
+func (c *cursor) frameOf(n node, above stretch) frame {
 	from, to := n.overlapping(above.span)
 	f := frame{node: n, span: above.span, deltas: above.deltas, next: from, left: to - from}
 	if c.dir == kv.Descending {
 		f.next = to - 1
 	}
-	c.path = append(c.path, f)
+	return f
 }
 
 // readChild reads f's next child. A scan that has come far reads that child's

@@ -89,7 +89,13 @@ func Union(spans []Span) []Span {
 }
 
 // Clone returns a span that shares no memory with s.
-func (s Span) Clone() Span { return Span{bytes.Clone(s.Start), bytes.Clone(s.End)} }
+func (s Span) Clone() Span {
+	if len(s.Start) == 0 || len(s.End) == 0 {
+		return Span{bytes.Clone(s.Start), bytes.Clone(s.End)}
+	}
+	both, n := slices.Concat(s.Start, s.End), len(s.Start)
+	return Span{both[:n:n], slices.Clip(both[n:])}
+}
 
 // Point returns the span that holds key alone. It shares no memory with key.
 func Point(key []byte) Span {

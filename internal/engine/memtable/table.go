@@ -170,7 +170,12 @@ func (t *Table) Over(older kv.ScanFunc, seq base.Seq, w *Witness) kv.ScanFunc {
 				w.hear(c.span)
 			}
 		}
-		return kv.Overlay(&iterator{table: t, seq: seq, span: span, dir: dir, witness: w}, t.clearsUpTo(seq), older, span, dir)
+		it, clears := iterator{table: t, seq: seq, span: span, dir: dir, witness: w}, t.clearsUpTo(seq)
+		it.first = it.step()
+		if (it.first == nil || !span.Contains(it.first.key())) && !slices.ContainsFunc(clears, span.Overlaps) {
+			return older(span, dir)
+		}
+		return kv.Overlay(new(it), clears, older, span, dir)
 	}
 }
 
@@ -249,6 +254,7 @@ type iterator struct {
 	span    kv.Span
 	dir     kv.Direction
 	at      node
+	first   node // if it has been sought already
 	value   kv.Value
 	done    bool
 	witness *Witness
@@ -295,6 +301,8 @@ func (it *iterator) Following(dst []kv.Write, limit []byte) []kv.Write {
 func (it *iterator) step() (n node) {
 	list := &it.table.list
 	switch {
+	case it.at == nil && it.first != nil:
+		n = it.first
 	case it.dir == kv.Ascending && it.at == nil:
 		_, n = list.seek(startOf(it.span))
 	case it.dir == kv.Ascending:
