@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 )
 
 func TestAToolReachesAVerySlowStore(t *testing.T) {
@@ -14,7 +15,7 @@ func TestAToolReachesAVerySlowStore(t *testing.T) {
 			store := simstore.New(simstore.NewMemory(), 1)
 			defer store.Close()
 			store.SetFaults(simstore.Faults{Latency: simstore.Fixed(latency)})
-			if err := awaitAnswer(t.Context(), store.Bucket("tool")); (err == nil) != want {
+			if err := objstore.NewClient(store.Bucket("tool"), objstore.Config{}).AwaitAnswer(t.Context()); (err == nil) != want {
 				t.Errorf("at %v for each request: %v", latency, err)
 			}
 		})

@@ -84,7 +84,6 @@ func (c *Client) withListable(ctx context.Context, test func(ctx context.Context
 	for i := range slices.Backward(names) { // the order of arrival must not pass for that of names
 		names[i] = fmt.Sprintf("%s-%d", prefix, i)
 		r := c.createRequest(creating, names[i], []byte(listedBytes))
-		r.crowd = true
 		group.Go(func() error {
 			err := c.persist(creating, r).err
 			if err == nil && r.failures == 0 { // or else a late try could bring the name back

@@ -102,7 +102,7 @@ func (c *Client) withDeadline(ctx context.Context, r *request) (_ context.Contex
 	p.observer, _ = ctx.Value(observerKey{}).(func())
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, movementKey{}, p))
 	watched := make(chan struct{})
-	timer := time.AfterFunc(c.deadline(r), func() {
+	timer := time.AfterFunc(c.deadline(ctx, r), func() {
 		defer close(watched)
 		c.awaitStandstill(ctx, r, p)
 		cancel(errTimedOut)

@@ -54,7 +54,7 @@ func (c *Client) Probe(ctx context.Context) error {
 
 // probe races the creates of some new names, and cleans up. The races are as far as they got, even after an error.
 func (c *Client) probe(ctx context.Context, names int) ([]race, error) {
-	ctx = WithPriority(ctx, PriorityLog)
+	ctx = Patiently(WithPriority(ctx, PriorityLog)) // the retries of so many would swamp a starved store
 	races := make([]race, names)
 	for i := range races {
 		races[i].name = ProbeName()
@@ -93,7 +93,6 @@ func (c *Client) runRaces(ctx context.Context, races []race) (litter []string, e
 	for i := range len(races) * probeRacers {
 		race := &races[i%len(races)]
 		r := c.createRequest(ctx, race.name, fmt.Appendf(nil, "racer %d\n", i))
-		r.crowd = true
 		go func() {
 			err := r.describe(c.persist(ctx, r).err)
 			results <- result{race, err, r.failures > 0}

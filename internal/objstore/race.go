@@ -183,7 +183,7 @@ func (one *raceOfCopies) send(t *ticket, first bool) {
 	c, r := one.client, one.request
 	c.stragglers.start(func(ctx context.Context) {
 		defer c.scheduler.leave(r, t)
-		ctx, cancel := context.WithTimeout(ctx, c.deadline(r))
+		ctx, cancel := context.WithTimeout(ctx, c.deadline(ctx, r))
 		defer cancel()
 		got := c.send(ctx, r, t)
 		took := max(time.Since(one.began), 1)

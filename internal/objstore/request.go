@@ -33,7 +33,6 @@ type request struct {
 	priority Priority
 	hedged   bool
 	single   bool // it gets one try, and its caller sends something like it instead of a retry
-	crowd    bool // it is one of many that are sent at once, whose retries could swamp a starved store
 	call     func(context.Context) reply
 
 	// failures counts the tries that ended without an answer, and timeouts
@@ -255,7 +254,7 @@ func (c *Client) sendHedge(ctx context.Context, r *request) reply {
 	defer c.link.leave(r)
 	c.count(countHedges, 1)
 	// A hedge that is slow too would only take half of a narrow link from the first copy.
-	ctx, cancel := context.WithTimeout(withoutProgress(ctx), c.deadline(r))
+	ctx, cancel := context.WithTimeout(withoutProgress(ctx), c.deadline(ctx, r))
 	defer cancel()
 	return c.send(ctx, r, t)
 }
@@ -308,6 +307,9 @@ func (c *Client) send(ctx context.Context, r *request, t *ticket) reply {
 		}
 		for _, l := range c.lags(r.kind) {
 			l.answered(time.Since(sent))
+		}
+		if isPatient(ctx) {
+			c.learnFromPatience(time.Since(sent))
 		}
 	}
 	if got.answered() && !got.rejected() {

@@ -42,9 +42,9 @@ func (c *Client) allowance(kind requestKind) time.Duration {
 // IsVerySlow reports whether the store answers creates, but takes seconds to do so.
 func (c *Client) IsVerySlow() bool { return c.allowance(kindCreate) > 0 }
 
-func (c *Client) deadline(r *request) time.Duration {
-	if r.crowd && r.timeouts > 0 && c.rejections.served[r.kind].Load() && c.Silence() < soundingLimit {
-		return soundingLimit // the store is at work, so the last try was probably only waiting its turn
+func (c *Client) deadline(ctx context.Context, r *request) time.Duration {
+	if isPatient(ctx) {
+		return soundingLimit + c.scheduler.deadline(r)
 	}
 	return c.scheduler.deadline(r) + c.allowance(r.kind)
 }

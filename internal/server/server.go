@@ -417,35 +417,22 @@ var passing = []error{
 	context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome, db.ErrClockSkew,
 }
 
-// awaitStore repeats probeStore. A try that is cut short leaves its requests in a starved store's queue.
-// So only the first is, to learn the error, and only if the store has served no create.
+// awaitStore repeats probeStore, and says so if that takes long.
 func (p *Process) awaitStore(ctx context.Context, env *db.Env) error {
-	first, cutShort := context.WithCancelCause(ctx)
-	defer cutShort(nil)
 	defer time.AfterFunc(probeLimit, func() {
-		switch {
-		case p.started.Swap(true): // a try has failed already
-		case p.store.WriteStall() > probeLimit*9/10:
-			cutShort(context.DeadlineExceeded)
-		default:
-			p.cfg.Logger.Warn(`cannot start yet, as the store is slow to pass its test; "varve doctor" measures it`)
+		if !p.started.Swap(true) { // or else a try has failed, and said why
+			p.cfg.Logger.Warn(`cannot start yet, as the store is out, or slow to pass its test; "varve doctor" tests the way to it`)
 		}
 	}).Stop()
-	return p.persist(ctx, func(ctx context.Context) error {
-		if first.Err() != nil {
-			return p.probeStore(ctx, env)
-		}
-		err := p.probeStore(first, env)
-		if errors.Is(err, context.Canceled) && !errors.Is(err, context.Cause(first)) {
-			return errors.Join(err, context.Cause(first))
-		}
-		return err
-	})
+	return p.persist(ctx, func(ctx context.Context) error { return p.probeStore(ctx, env) })
 }
 
 // probeStore tests the store, gives it a system database if it is new, and learns which store it is.
 func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
-	ctx, cancel := context.WithTimeout(ctx, longestProbeLimit)
+	if err := p.store.AwaitAnswer(ctx); err != nil {
+		return fmt.Errorf("testing the store: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(objstore.Patiently(ctx), longestProbeLimit)
 	defer cancel()
 	if err := p.store.ProbeAll(ctx); err != nil {
 		return fmt.Errorf("testing the store: %w", err)

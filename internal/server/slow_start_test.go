@@ -35,6 +35,25 @@ func TestAVerySlowStorePassesTheTestOfAStartingNode(t *testing.T) {
 	}
 }
 
+// A saturated store answers a little later than a first try is given. Each request that is sent again adds to everybody's wait.
+func TestAStartingNodeSendsASaturatedStoreNothingTwice(t *testing.T) {
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			const slowest, trips, creates = 8 * time.Second, 7, 45
+			store := simstore.New(simstore.NewMemory(), seed)
+			defer store.Close()
+			store.SetFaults(simstore.Faults{Latency: simstore.Between(4*time.Second, slowest)})
+			env := dbtest.NewEnv(t, store.Bucket("node"))
+			p := &Process{cfg: Config{Logger: slog.New(slog.DiscardHandler)}, store: env.Store}
+			began := time.Now()
+			err := p.awaitStore(t.Context(), env)
+			if took, sent := time.Since(began), store.Stats().Puts; err != nil || took > trips*slowest || sent > creates || !p.store.IsVerySlow() {
+				t.Errorf("seed %d: it took %v and %d creates, and knows that the store is slow: %v; %v", seed, took, sent, p.store.IsVerySlow(), err)
+			}
+		})
+	}
+}
+
 // starved is a store that serves one request at a time, even those whose clients have given up.
 type starved struct {
 	objstore.Bucket
