@@ -11,7 +11,7 @@ LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTh
 AZURITE := bin/azurite/node_modules/.bin/azurite-blob
 STORES := bin/versitygw bin/minio/bin/minio bin/fake-gcs-server $(AZURITE)
 
-.PHONY: promises-gcs promises-azure long prepare compile previous planted-tests planted-searches planted-drills verify-pipelined verify-provisional verify-replicas surveys stress
+.PHONY: promises-gcs promises-azure long prepare compile previous planted-tests planted-searches planted-drills verify-pipelined verify-provisional verify-replicas verify-quick-log promisecheck-quick-log surveys stress
 .PHONY: race-test race-cluster race-server race-sql race-rest
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck promisecheck-overload known-bugs slow
 
@@ -117,6 +117,13 @@ release:
 # Every promise, checked from outside: see docs/promises.md. FLAGS go to varve verify.
 verify: build
 	bin/varve verify --duration $(DURATION) $(if $(SEED),--seed $(SEED)) $(FLAGS)
+
+# Both checkers again, with log stores. For all the faults, give either of the plain targets the flag for a quick log.
+verify-quick-log: build
+	bin/varve verify --quick-log --duration 90s --faults cut-log-store,cut-two-log-stores,empty-log-store,forget-seals,lose-zone,kill,pause
+
+promisecheck-quick-log:
+	$(MAKE) promisecheck DURATION=90s FLAGS='-quick-log -tenants 8 -faults cut-two-log-stores,empty-log-store,forget-seals,lose-zone'
 
 verify-pipelined: build
 	bin/varve verify --duration 40s --pipelined

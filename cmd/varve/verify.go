@@ -87,6 +87,8 @@ In the partial ones, a node fails only in part: ` + strings.Join(nemesis.Drills(
 	flags.DurationVar(&cfg.Lease, "lease", 2*time.Second, "the nodes' --lease")
 	flags.IntVar(&cfg.Nodes, "nodes", 3, "nodes to start")
 	flags.BoolVar(&cfg.Solo, "solo", false, "start no etcd, so that one node serves and the others wait to take over")
+	// Off by default, as serve's --log-stores is.
+	flags.BoolVar(&cfg.QuickLog, "quick-log", false, "start three log stores too, and add their faults")
 	flags.StringVar(&cfg.Latency, "latency", "50ms-200ms", "`delay` of each request to the store")
 	flags.StringArrayVar(&cfg.NodeFlags, "node-flag", nil, "one more `flag` for each node, as in --node-flag=--memory=4GiB")
 	flags.StringVar(&cfg.Previous, "previous", "", "the previous release's `program`: nodes roll from it and back between faults, and finalise two thirds of the way through")
@@ -94,6 +96,9 @@ In the partial ones, a node fails only in part: ` + strings.Join(nemesis.Drills(
 	flags.StringVar(&cfg.StoreURL, "store", "", "`URL` of its store, to end with varve check")
 	flags.StringVar(&cfg.Simstore, "simstore", "", "`URL` of its simulated store, to inject that store's faults")
 	flags.StringVar(&review, "review", "", "run nothing, but judge this `record` again")
+	for _, other := range []string{"drills", "previous", "server"} {
+		cmd.MarkFlagsMutuallyExclusive("quick-log", other)
+	}
 	return cmd
 }
 

@@ -39,6 +39,7 @@ type node struct {
 
 type cluster struct {
 	dir, storeAddr string
+	operator       *gateway // for commands, which may need the log stores too
 	store, etcd    process
 	nodes          [3]*node
 }
@@ -61,7 +62,7 @@ func freeAddr() string {
 
 func (c *cluster) command(key string, args ...string) *exec.Cmd {
 	cmd := exec.Command(os.Getenv("VARVE"), args...)
-	cmd.Env = []string{"AWS_ENDPOINT_URL=http://" + c.storeAddr, "AWS_ACCESS_KEY_ID=" + key, "AWS_SECRET_ACCESS_KEY=x",
+	cmd.Env = []string{"AWS_ENDPOINT_URL=http://" + c.operator.addr, "AWS_ACCESS_KEY_ID=" + key, "AWS_SECRET_ACCESS_KEY=x",
 		"VARVE_ROOT_PASSWORD=" + password, "VARVE_CLUSTER_SECRET=promise-check-0123456789abcdef", "GOMAXPROCS=4", "HOME=" + c.dir}
 	for _, name := range []string{"STORAGE_EMULATOR_HOST", "AZURE_STORAGE_CONNECTION_STRING"} { // for -store
 		cmd.Env = append(cmd.Env, name+"="+os.Getenv(name))
@@ -134,6 +135,7 @@ func (p *process) end(s syscall.Signal) {
 
 func newCluster(dir string) *cluster {
 	c := &cluster{dir: dir, storeAddr: freeAddr()}
+	c.operator = newGateway(c.storeAddr)
 	etcdAddr := freeAddr()
 	c.store.name, c.store.args = "store", []string{"simstore", "--listen", c.storeAddr, "--dir", dir + "/store", "--seed", fmt.Sprint(*seed)}
 	c.etcd.name, c.etcd.args = "etcd", []string{"etcd", "--listen", etcdAddr, "--dir", dir + "/etcd"}
@@ -199,8 +201,16 @@ func (c *cluster) owner(db string, except int) int {
 	return -1
 }
 
+// setStore changes the faults of the store, and of any log stores.
 func (c *cluster) setStore(json string) {
-	req, _ := http.NewRequest("PATCH", "http://"+c.storeAddr+"/_simstore/faults", strings.NewReader(json))
+	patchStore(c.storeAddr, json)
+	for _, s := range usedLogStores() {
+		s.set(json)
+	}
+}
+
+func patchStore(addr, json string) {
+	req, _ := http.NewRequest("PATCH", "http://"+addr+"/_simstore/faults", strings.NewReader(json))
 	r, err := http.DefaultClient.Do(req)
 	must(err)
 	defer r.Body.Close()

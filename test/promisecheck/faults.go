@@ -109,11 +109,11 @@ func (f nemesis) outage(during func()) {
 
 // slowly has every request to the store take 1 to 5 s, from a little before something is done until a while after.
 func (f nemesis) slowly(during func()) {
-	f.setStore(`{"latency": "1s-5s"}`)
+	patchStore(f.storeAddr, `{"latency": "1s-5s"}`)
 	f.wait(3, 8)
 	during()
 	f.wait(10, 25)
-	f.setStore(`{"latency": "50ms-200ms"}`)
+	patchStore(f.storeAddr, `{"latency": "50ms-200ms"}`)
 }
 
 func misbehave(m *mischief, nodes ...*node) {
@@ -362,7 +362,7 @@ func (f nemesis) strike(kind string) {
 		f.destroy()
 		f.startNodes()
 	default:
-		f.strikeOnRequest(kind, i)
+		f.strikeOnRequest(kind, i, e)
 	}
 	if e.Got != "" {
 		f.wait(0, 6)
@@ -371,8 +371,12 @@ func (f nemesis) strike(kind string) {
 	save(e)
 }
 
-// strikeOnRequest has the faults that are no defaults, since they need root or strace, or take most of a short run.
-func (f nemesis) strikeOnRequest(kind string, i int) {
+// strikeOnRequest has the faults that are no defaults, since they need root, strace or log stores, or take most of a short run.
+func (f nemesis) strikeOnRequest(kind string, i int, e *Entry) {
+	if *quickLog && slices.Contains(strings.Split(logStoreFaults, ","), kind) {
+		f.strikeLogStores(kind, f.nodes[i], e)
+		return
+	}
 	switch n := f.nodes[i]; kind {
 	case "hung-disk", "hung-restart":
 		f.hangCache(n, kind == "hung-restart")

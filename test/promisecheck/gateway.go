@@ -1,19 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"io"
 	"log"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httputil"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// A gateway stands between one node and the store, as a company's proxy would.
+// A gateway stands between one node and the store, and any log stores, as a company's proxy would.
 type gateway struct {
 	addr     string
 	requests atomic.Int64
@@ -36,7 +36,9 @@ type mischief struct {
 func newGateway(store string) *gateway {
 	g := &gateway{addr: freeAddr()}
 	g.mischief.Store(&mischief{})
-	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: store})
+	forward := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", cmp.Or(logStoreFor(r.In), store)
+	}}
 	forward.Transport = &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
 	forward.FlushInterval, forward.ErrorLog = -1, log.New(io.Discard, "", 0)
 	forward.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
@@ -51,7 +53,9 @@ func newGateway(store string) *gateway {
 	l, err := net.Listen("tcp", g.addr)
 	must(err)
 	go http.Serve(l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		g.requests.Add(1)
+		if !watchesLogStore(r) {
+			g.requests.Add(1)
+		}
 		m, read := g.mischief.Load(), r.Method == "GET" || r.Method == "HEAD"
 		if (read && m.reads || !read && m.writes) && rand.Float64() < m.share {
 			m.answer(w, r)

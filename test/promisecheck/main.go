@@ -28,6 +28,7 @@ var (
 	cacheSize  = flag.String("cache-size", "64MiB", "each node's --cache-size")
 	retention  = flag.Duration("retention", 14*24*time.Hour, "the store's retention; a few minutes makes the collector work")
 	spares     = flag.Bool("spares", false, "run without etcd: one node serves, and two wait")
+	quickLog   = flag.Bool("quick-log", false, "start three log stores too; their faults are then among the defaults")
 	overlap    = flag.Int("overlap", 1, "how many faults strike at once")
 	overload   = flag.Int("overload", 0, "how many more clients send without rest")
 	crowd      = flag.Int("crowd", 0, "how many more clients make cheap commits without rest, about six a second each")
@@ -54,6 +55,12 @@ func quit(status int) {
 	if the != nil {
 		the.destroy()
 		the.store.end(syscall.SIGKILL)
+		for _, s := range logStores.all {
+			s.end(syscall.SIGKILL)
+			if !*keep {
+				os.RemoveAll(the.dir + "/" + s.name)
+			}
+		}
 		for _, n := range the.nodes {
 			os.RemoveAll(n.cache + ".old")
 		}
@@ -233,18 +240,25 @@ func checkBucketAndLogs() {
 		})
 	}
 	all.Wait()
-	var stats struct {
-		Twice []map[string]any `json:"written_twice"`
+	checkOverwrites("the store", the.storeAddr)
+	if *quickLog {
+		checkLogStores()
 	}
-	r, err := web.Get("http://" + the.storeAddr + "/_simstore/stats")
-	must(err)
-	must(json.NewDecoder(r.Body).Decode(&stats))
-	overwrites := slices.DeleteFunc(stats.Twice, func(w map[string]any) bool { return w["after_delete"] == true })
-	observe("nothing is overwritten", "the store", fmt.Sprint(overwrites), "[]")
 	for _, n := range the.nodes {
 		text, _ := os.ReadFile(the.dir + "/" + n.name + ".log")
 		observe("no crash", n.name+".log", string(regexp.MustCompile(`(?m)^.{0,200}(panic|fatal error).{0,200}`).Find(text)), "")
 	}
+}
+
+func checkOverwrites(store, addr string) {
+	var stats struct {
+		Twice []map[string]any `json:"written_twice"`
+	}
+	r, err := web.Get("http://" + addr + "/_simstore/stats")
+	must(err)
+	must(json.NewDecoder(r.Body).Decode(&stats))
+	overwrites := slices.DeleteFunc(stats.Twice, func(w map[string]any) bool { return w["after_delete"] == true })
+	observe("nothing is overwritten", store, fmt.Sprint(overwrites), "[]")
 }
 
 func main() {
@@ -279,6 +293,12 @@ func main() {
 		quit(2)
 	}()
 	the.start(&the.store)
+	if *quickLog {
+		the.startLogStores()
+		if *faults == allFaults {
+			*faults += "," + logStoreFaults
+		}
+	}
 	the.startNodes()
 	setUp()
 	startLoad()

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/varvedb/varve/internal/lab/simstore/service"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // LogStore is a simulated store in a zone of its own, with one directory bucket.
@@ -14,6 +16,14 @@ type LogStore struct {
 	*Process
 	service.Control
 	URL string // for --log-stores
+
+	markers string // their directory
+}
+
+// HasMarker reports whether the store has been taken on since it was started or emptied.
+func (s *LogStore) HasMarker() bool {
+	markers, _ := os.ReadDir(s.markers)
+	return len(markers) > 0
 }
 
 // logStoreName names the process, its log and its directory.
@@ -43,8 +53,11 @@ func (r *Rig) StartLogStore(ctx context.Context, number int, flags ...string) (*
 	if err != nil {
 		return nil, err
 	}
-	url := fmt.Sprintf("s3://log--zone%d--x-s3?region=us-east-1&endpoint=%s", number, p.Said[0])
-	return &LogStore{Process: p, Control: service.Control{Endpoint: p.Said[0]}, URL: url}, nil
+	bucket := fmt.Sprintf("log--zone%d--x-s3", number)
+	return &LogStore{
+		Process: p, Control: service.Control{Endpoint: p.Said[0]}, URL: "s3://" + bucket + "?region=us-east-1&endpoint=" + p.Said[0],
+		markers: filepath.Join(r.Path(name), "objects", bucket, logstore.MarkerPrefix),
+	}, nil
 }
 
 // LogStores is the stores of a quick log.

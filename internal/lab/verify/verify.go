@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/lab/simstore/service"
 	"github.com/varvedb/varve/internal/lab/verify/anysql"
 	"github.com/varvedb/varve/internal/lab/verify/judge"
@@ -56,6 +57,7 @@ type Config struct {
 	// For a cluster of our own.
 	Nodes     int
 	Solo      bool
+	QuickLog  bool
 	Latency   string
 	NodeFlags []string
 	Previous  string // an earlier release's program, from which the nodes are upgraded meanwhile
@@ -176,7 +178,7 @@ func (r *run) nodes(ctx context.Context) (nodes []workload.Node, err error) {
 		return nodes, nil
 	}
 	r.cluster, err = nemesis.StartCluster(ctx, nemesis.ClusterConfig{
-		Binary: r.Binary, Previous: r.Previous, Dir: filepath.Join(r.Dir, "cluster"), Nodes: r.Nodes, Solo: r.Solo, Record: r.record,
+		Binary: r.Binary, Previous: r.Previous, Dir: filepath.Join(r.Dir, "cluster"), Nodes: r.Nodes, Solo: r.Solo, QuickLog: r.QuickLog, Record: r.record,
 		StoreFlags: []string{"--latency", r.Latency, "--seed", fmt.Sprint(r.Seed)},
 		// Little memory makes for frequent checkpoints, and a short retention for collection.
 		NodeFlags: append([]string{"--lease", r.Lease.String(), "--memory", "1GiB", "--retention", "1m"}, r.NodeFlags...),
@@ -224,7 +226,10 @@ func (r *run) conclude(ctx context.Context, load *workload.Workload) {
 	load.Audit(ctx)
 	others.Wait()
 	if r.Simstore != "" {
-		r.checkNames(ctx)
+		r.checkNames(ctx, service.Control{Endpoint: r.Simstore})
+	}
+	if r.QuickLog {
+		r.checkLogStores(ctx)
 	}
 	if r.StoreURL == "" {
 		fmt.Fprintln(r.Out, "varve check was not run, since the store's URL was not given")
@@ -248,9 +253,20 @@ func (r *run) checkStore(ctx context.Context, load workload.Config) []byte {
 	return output
 }
 
-func (r *run) checkNames(ctx context.Context) {
+// checkLogStores also wants the quick log to have been used, or the run would prove nothing of it.
+func (r *run) checkLogStores(ctx context.Context) {
+	var writes int64
+	for _, store := range r.cluster.LogStoreControls() {
+		writes += r.checkNames(ctx, store).ByKind["slot"].Puts
+	}
+	if writes == 0 {
+		r.record.Alarm("commits go to the log stores", "none of them was sent a segment")
+	}
+}
+
+func (r *run) checkNames(ctx context.Context, store service.Control) simstore.Stats {
 	const rule = "nothing is overwritten"
-	stats, err := service.Control{Endpoint: r.Simstore}.Stats(ctx)
+	stats, err := store.Stats(ctx)
 	if err != nil {
 		r.record.Alarm(rule, "asking the store: %v", err)
 	}
@@ -259,4 +275,5 @@ func (r *run) checkNames(ctx context.Context) {
 			r.record.Alarm(rule, "%s was written twice", rewrite.Name)
 		}
 	}
+	return stats
 }

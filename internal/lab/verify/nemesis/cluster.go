@@ -26,6 +26,7 @@ type ClusterConfig struct {
 	Nodes       int
 	// Solo leaves out etcd: one node serves, and the others wait to take over.
 	Solo                  bool
+	QuickLog              bool
 	StoreFlags, NodeFlags []string
 	Record                *record.Writer
 }
@@ -39,6 +40,9 @@ type Cluster struct {
 	etcd      *service // nil if solo
 	proxies   []net.Listener
 	finalised bool // the upgrade from cfg.Previous is over
+
+	logStores        localcluster.LogStores // those in use, if any
+	logStoresStarted int
 }
 
 // Node is one node, through all its restarts.
@@ -56,7 +60,14 @@ func StartCluster(ctx context.Context, cfg ClusterConfig) (_ *Cluster, err error
 	if c.Rig, err = localcluster.Start(ctx, cfg.Binary, cfg.Dir, cfg.StoreFlags...); err != nil {
 		return nil, err
 	}
-	if err = c.lay(); err != nil {
+	if cfg.QuickLog {
+		c.logStores, err = c.StartLogStores(ctx)
+		c.logStoresStarted, c.cfg.NodeFlags = len(c.logStores), append(slices.Clip(cfg.NodeFlags), "--log-stores", c.logStores.String())
+	}
+	if err == nil {
+		err = c.lay()
+	}
+	if err != nil {
 		c.Close()
 		return nil, err
 	}

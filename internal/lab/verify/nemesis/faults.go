@@ -19,6 +19,7 @@ const (
 	aStore need = iota
 	nodes
 	aCluster // with etcd
+	aQuickLog
 )
 
 type fault struct {
@@ -47,6 +48,14 @@ var faults = []fault{
 	{name: "corrupt-pack", needs: aCluster, strike: (*blow).corruptPacks, total: true},
 	{name: "full-link", strike: (*blow).narrowLink, total: true},
 	{name: "outage", strike: (*blow).shortOutage, total: true},
+	{name: "cut-log-store", needs: aQuickLog, strike: (*blow).cutLogStore},
+	{name: "cut-two-log-stores", needs: aQuickLog, strike: (*blow).cutTwoLogStores},
+	{name: "empty-log-store", needs: aQuickLog, strike: (*blow).emptyLogStore},
+	{name: "forget-seals", needs: aQuickLog, strike: (*blow).forgetSeals},
+	{name: "lose-log-store", needs: aQuickLog, strike: (*blow).loseLogStore},
+	{name: "lose-zone", needs: aQuickLog, strike: (*blow).loseZone},
+	{name: "give-up-log-stores", needs: aQuickLog, strike: (*blow).giveUpLogStores},
+	{name: "main-outage", needs: aQuickLog, strike: (*blow).cutMainStore, total: true},
 	{name: "long-outage", strike: func(b *blow) { b.outageFor(10 * time.Minute) }, total: true, onRequest: true},
 }
 
@@ -67,6 +76,8 @@ type blow struct {
 	role   string
 	lasts  time.Duration // at least
 	heal   func()
+	// settle, unless it is nil, is called once service has returned, until it reports that the cluster could bear the next fault.
+	settle func() bool
 }
 
 func (b *blow) say(format string, args ...any) {

@@ -48,7 +48,7 @@ func (n *Nemesis) Run(ctx context.Context, end time.Duration) error {
 		faults := deck[:1:1]
 		deck = deck[1:]
 		for len(faults) < 3 && r.random.IntN(5) < 2 {
-			if extra := pick(r.random, usable); !slices.Contains(faults, extra) {
+			if extra := pick(r.random, usable); !slices.ContainsFunc(faults, extra.excludes) {
 				faults = append(faults, extra)
 			}
 		}
@@ -60,12 +60,22 @@ func (n *Nemesis) Run(ctx context.Context, end time.Duration) error {
 	return nil
 }
 
+// excludes reports whether two faults cannot be in one round.
+func (f *fault) excludes(other *fault) bool {
+	return f == other || f.needs == aQuickLog && other.needs == aQuickLog
+}
+
+// provides reports whether a cluster, which may be nil, has what a fault needs.
+func (c *Cluster) provides(what need) bool {
+	return what == aStore || c != nil && (what == nodes || what == aCluster && !c.cfg.Solo || what == aQuickLog && c.cfg.QuickLog)
+}
+
 func (n *Nemesis) now() time.Duration { return n.Load.Record.Now() }
 
 func (n *Nemesis) usable() (usable []*fault, _ error) {
 	for i := range faults {
 		f := &faults[i]
-		possible := f.needs == aStore || n.Cluster != nil && (f.needs == nodes || !n.Cluster.cfg.Solo)
+		possible := n.Cluster.provides(f.needs)
 		if asked := slices.Contains(n.Faults, f.name); asked && !possible {
 			return nil, fmt.Errorf("the fault %s cannot be brought about in this kind of cluster", f.name)
 		} else if asked || possible && len(n.Faults) == 0 && !f.onRequest {
@@ -128,7 +138,17 @@ func (r *round) play(faults []*fault) (recovered bool) {
 		b.heal()
 		r.note(b.Fault)
 	}
-	return r.await(r.Load.Patience, func() bool { return r.Load.Served(healed) >= r.Healthy })
+	return r.await(r.Load.Patience, func() bool { return r.Load.Served(healed) >= r.Healthy }) && r.settle(blows)
+}
+
+func (r *round) settle(blows []*blow) bool {
+	for _, b := range blows {
+		if b.settle != nil && !r.await(2*r.Load.Patience, func() bool { return b.settle() || clock.Sleep(r.ctx, time.Second) != nil }) {
+			r.Load.Record.Alarm(serviceReturns, "the cluster had no three sound log stores %v after %s (%s)", 2*r.Load.Patience, b.Name, b.Detail)
+			return false
+		}
+	}
+	return true
 }
 
 func (r *round) note(f record.Fault) {

@@ -8,14 +8,17 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/lab/simstore"
+	store "github.com/varvedb/varve/internal/lab/simstore/service"
 	"github.com/varvedb/varve/internal/lab/verify/record"
 )
 
 var outages = []simstore.Outage{simstore.Refuse, simstore.BlackHole, simstore.OneWay}
 
-// patch changes the store's faults, even once the run has been interrupted.
+// patch changes the faults of the main store and of any log stores, even once the run has been interrupted.
 func (r *round) patch(changes map[string]any) {
-	r.err = cmp.Or(r.err, r.Store.Patch(context.WithoutCancel(r.ctx), changes))
+	for _, s := range r.stores() {
+		r.err = cmp.Or(r.err, s.Patch(context.WithoutCancel(r.ctx), changes))
+	}
 }
 
 func (b *blow) cutStoreSomehow() { b.cutStore(pick(b.random, outages)) }
@@ -69,22 +72,32 @@ func (r *round) changeWeather() (clear func()) {
 	if kind == 0 {
 		return func() {}
 	}
-	before, err := r.Store.Faults(r.ctx)
-	r.err = cmp.Or(r.err, err)
-	if err != nil {
-		return func() {}
+	before := map[store.Control]simstore.Faults{}
+	for _, s := range r.stores() {
+		faults, err := s.Faults(r.ctx)
+		if err != nil {
+			r.err = cmp.Or(r.err, err)
+			return func() {}
+		}
+		before[s] = faults
 	}
 	if kind == 1 {
 		r.patch(map[string]any{name: weathers[name]})
 	} else {
 		name = "hostile"
-		hostile := simstore.Hostile()
-		hostile.Latency = before.Latency
-		r.err = cmp.Or(r.err, r.Store.SetFaults(r.ctx, hostile))
+		for s, fair := range before {
+			hostile := simstore.Hostile()
+			hostile.Latency, hostile.Skewed = fair.Latency, fair.Skewed
+			r.err = cmp.Or(r.err, s.SetFaults(r.ctx, hostile))
+		}
 	}
 	start := r.now()
 	return func() {
 		r.note(record.Fault{Name: "weather", Detail: name, Start: start, End: r.now(), Weather: true})
-		r.err = cmp.Or(r.err, r.Store.SetFaults(context.WithoutCancel(r.ctx), before))
+		for _, s := range r.stores() { // which leaves out a log store that has been lost meanwhile
+			if fair, known := before[s]; known {
+				r.err = cmp.Or(r.err, s.SetFaults(context.WithoutCancel(r.ctx), fair))
+			}
+		}
 	}
 }
