@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/address"
+	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/objstore"
 )
@@ -39,11 +41,17 @@ the copy has every commit that it has read, and otherwise gets error 1236.`,
 		if err != nil {
 			return err
 		}
-		manifests, err := objstore.NewClient(bucket, objstore.Config{}).List(ctx, layout.ManifestPrefix(base.SystemDatabase), "", 1)
+		store := objstore.NewClient(bucket, objstore.Config{})
+		manifests, err := store.List(ctx, layout.ManifestPrefix(base.SystemDatabase), "", 1)
 		if err != nil {
 			return err
 		} else if len(manifests) == 0 {
 			return usageError("--store holds nothing that a node has served; a new store needs no adopting")
+		}
+		if !*also {
+			if err := refuseIfServed(ctx, store); err != nil {
+				return err
+			}
 		}
 		own, replaced, err := address.Adopt(ctx, bucket, *also)
 		if err != nil {
@@ -56,4 +64,15 @@ the copy has every commit that it has read, and otherwise gets error 1236.`,
 		return nil
 	}
 	return cmd
+}
+
+// refuseIfServed keeps a store from being taken for a copy of itself. Later nodes would end the running ones' quick logs without sealing them.
+func refuseIfServed(ctx context.Context, store *objstore.Client) error {
+	host, err := takeover.ServedAt(ctx, store)
+	if host != "" {
+		return usageError("a node is serving this very store, at %s: stop every node first, or give --also if this is only another way to it", host)
+	} else if base.IsCorruption(err) { // then no node can have started
+		return nil
+	}
+	return err
 }

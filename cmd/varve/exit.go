@@ -13,6 +13,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/spf13/cobra"
 
+	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -72,6 +73,8 @@ func classify(err error) failure {
 	_, network := errors.AsType[*net.OpError](err)
 	_, badAddress := errors.AsType[*net.AddrError](err)
 	switch {
+	case errors.Is(err, wal.ErrLogStores):
+		return failure{err, exitUnavailable, "The last commits are only there. See docs/quick-log.md."}
 	case errors.Is(err, context.Canceled):
 		return failure{errors.New("interrupted"), exitInterrupted, ""}
 	case errors.Is(err, objstore.ErrRejected):

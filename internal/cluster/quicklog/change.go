@@ -14,8 +14,8 @@ import (
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// changeLimit bounds a change of the choice, which waits for every new store to pass its tests.
-const changeLimit = 20 * time.Second
+// prepareLimit bounds the wait for new stores to pass their tests.
+const prepareLimit = 20 * time.Second
 
 // errOvertaken means that the choice is no longer the one that a change was meant to replace.
 var errOvertaken = errors.New("the log stores were changed meanwhile")
@@ -23,8 +23,6 @@ var errOvertaken = errors.New("the log stores were changed meanwhile")
 // Choose has the cluster use the stores at some URLs, or the main store if there are none. It tests those that are new,
 // and gives a new marker to any that has lost its own. A store that is kept need not be answering.
 func (k *Keeper) Choose(ctx context.Context, urls []string) error {
-	ctx, cancel := context.WithTimeout(ctx, changeLimit)
-	defer cancel()
 	return k.change(ctx, urls, func(system.LogStores) bool { return true })
 }
 
@@ -87,13 +85,13 @@ func (k *Keeper) change(ctx context.Context, urls []string, mayReplace func(syst
 		change.New.LogStores = system.ChooseLogStores(set, adoption)
 		return system.Change{Cluster: change}, nil
 	})
+	if recorded.Chosen && !errors.Is(err, errOvertaken) { // after another error, the change may have been made
+		k.endStrandedSoon()
+	}
 	if err != nil {
 		return err
 	}
 	k.cfg.Logger.Info("the cluster's log stores are set", "stores", describe(urls))
-	if recorded.Chosen {
-		k.endStrandedSoon()
-	}
 	_, err = k.follow(ctx)
 	return err
 }
@@ -103,6 +101,8 @@ func (k *Keeper) prepare(ctx context.Context, urls []string, old logstore.Set) (
 	if len(urls) == 0 {
 		return nil, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, prepareLimit)
+	defer cancel()
 	if err := k.cfg.Pool.CheckLayout(ctx, k.cfg.Main, urls); err != nil {
 		return nil, err
 	}

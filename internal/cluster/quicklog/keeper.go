@@ -83,12 +83,18 @@ func (k *Keeper) Start(ctx context.Context) error {
 		return fmt.Errorf("--log-stores: %w", err)
 	}
 	k.running.Go(k.keepEnding)
+	k.repeat(k.look)
+	k.repeat(k.catchUp) // by itself, since a change that look makes may wait half a minute for a dead node to hear of it
+	return nil
+}
+
+// repeat runs a task every second, which reports its own failures, or has none that last.
+func (k *Keeper) repeat(task func(context.Context) error) {
 	k.running.Go(func() {
 		for clock.Sleep(k.ctx, lookEvery) == nil {
-			k.look(k.ctx)
+			task(k.ctx)
 		}
 	})
-	return nil
 }
 
 // Close stops reading the stores.
@@ -99,13 +105,17 @@ func (k *Keeper) Close() {
 	k.running.Wait()
 }
 
-// look follows the choice, and changes it if the flag or an emptied store calls for that.
-func (k *Keeper) look(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, changeLimit)
-	defer cancel()
+// catchUp follows the choice. While a store is failing it keeps the node's copy of that fresh: an idle node's may be old, and the store long since replaced.
+func (k *Keeper) catchUp(ctx context.Context) error {
 	if slices.ContainsFunc(k.Report().Stores, func(s StoreReport) bool { return s.Failure != "" }) {
-		k.cfg.System.Get(ctx) // an idle node's copy may be old, and the trouble long since cured
+		k.cfg.System.Get(ctx)
 	}
+	_, err := k.follow(ctx)
+	return err
+}
+
+// look changes the choice, if the flag or an emptied store calls for that.
+func (k *Keeper) look(ctx context.Context) error {
 	choice, err := k.follow(ctx)
 	switch {
 	case err != nil || time.Since(k.failedAt) < retryAfter:

@@ -8,9 +8,11 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/cluster/failover"
+	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -61,12 +63,18 @@ func (c Comparer) Serve(mux *http.ServeMux) {
 // Compare is an address.Applicant's. It returns nil if the process at an owner's address has this store, or has nothing to say
 // about it, as in release 0.3.0. Any error but address.ErrCopy means that it did not answer.
 func (c Comparer) Compare(ctx context.Context, ownerURL string) error {
+	_, err := c.contest(ctx, ownerURL)
+	return err
+}
+
+// contest is Compare, and also reports whether that process has proved to have this very store.
+func (c Comparer) contest(ctx context.Context, ownerURL string) (same bool, err error) {
 	host := failover.HostOf(ownerURL)
 	url := "http://" + host + "/claims/store/" + c.StoreID
 	if status, _, err := ask(ctx, http.MethodGet, url, askLimit); status != http.StatusNoContent {
-		return err
+		return false, err
 	}
-	same, err := c.Store.SharedWith(ctx, func(ctx context.Context, name string) (bool, error) {
+	same, err = c.Store.SharedWith(ctx, func(ctx context.Context, name string) (bool, error) {
 		status, _, err := ask(ctx, http.MethodPut, url+"/"+name, contestLimit)
 		if err == nil && status != http.StatusCreated && status != http.StatusConflict {
 			err = fmt.Errorf("%s answered a contest with status %d", host, status)
@@ -74,9 +82,25 @@ func (c Comparer) Compare(ctx context.Context, ownerURL string) error {
 		return status == http.StatusCreated, err
 	}, []byte(c.StoreID))
 	if err == nil && !same {
-		return fmt.Errorf("%w of the store that the node at %s has", address.ErrCopy, host)
+		return false, fmt.Errorf("%w of the store that the node at %s has", address.ErrCopy, host)
 	}
-	return err
+	return same && err == nil, err
+}
+
+// ServedAt returns the host of the process that last claimed a store's system database, if it proves that it has this very store. Otherwise it returns "".
+func ServedAt(ctx context.Context, store *objstore.Client) (string, error) {
+	first, err := manifest.Read(ctx, store, base.SystemDatabase, 1)
+	if err != nil {
+		return "", err
+	}
+	last, err := manifest.Listed(ctx, store, base.SystemDatabase)
+	if err != nil || last.Owner == "" {
+		return "", err
+	}
+	if same, _ := (Comparer{store, first.Nonce}).contest(ctx, last.Owner); !same { // a process that does not answer has no say
+		return "", nil
+	}
+	return failover.HostOf(last.Owner), nil
 }
 
 // CompareStores compares this node's store with that of each node for which it stands by. It returns nil when ctx ends, or an error if it has a copy.
