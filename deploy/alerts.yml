@@ -106,6 +106,20 @@ groups:
         annotations:
           summary: "A checkpoint on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
 
+      - alert: VarveNoBackup
+        expr: max by (job) (varve_backup_missing) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has no backup policy"
+
+      - alert: VarveBackupFailing
+        expr: increase(varve_backup_failures_total[15m]) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "Backups on {{ $labels.instance }} keep failing"
+
       - alert: VarveBackupBehind
         expr: varve_backup_lag_seconds > 30
         for: 2m

@@ -57,6 +57,19 @@ func (s site) follow(progress string, args []string) (stop func()) {
 	return s.awaitReport(s.rig.Command("admin", append(args, "--server", s.MySQL)...), progress)
 }
 
+// keepBackedUp runs varve backup --all, with --follow or --policy, and returns once so many databases have had a round.
+func (s site) keepBackedUp(databases int, args []string) (stop func()) {
+	if slices.Contains(args, "--follow") {
+		return s.follow(fmt.Sprintf("%d of %[1]d databases", databases), args)
+	}
+	s.varve(0, "", args...)
+	(&cluster{t: s.t}).await("the first rounds", func() bool {
+		out, _ := s.rig.Command("admin", "status", "--server", s.MySQL).Output()
+		return strings.Contains(string(out), fmt.Sprintf("%d of %[1]d databases", databases+1)) // with the system database
+	})
+	return func() {}
+}
+
 func (s site) awaitReport(cmd *exec.Cmd, progress string) (stop func()) {
 	stderr, err := cmd.StderrPipe()
 	must(s.t, err)
@@ -110,9 +123,18 @@ func runbook(t *testing.T, heading, url string) (commands [][]string) {
 	return commands
 }
 
-func TestTheRunbookForALostRegion(t *testing.T) {
+func TestTheRunbookForALostRegion(t *testing.T) { loseARegion(t, "--policy") }
+
+func TestTheRunbookForALostRegionWithACommandThatFollows(t *testing.T) { loseARegion(t, "--follow") }
+
+func loseARegion(t *testing.T, mode string) {
 	east, vault := startCluster(t), "file://"+t.TempDir()
 	steps := runbook(t, "When a region is lost", vault)
+	for _, step := range steps {
+		if i := slices.Index(step, "--policy"); i >= 0 {
+			step[i] = mode
+		}
+	}
 	via := site{t, east.rig, east.members["node3"].Node, clustertest.Connect(t, east.members["node3"].mysql, "")}
 	via.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, "CREATE ROLE seller, auditor", "GRANT SELECT ON shop.photo TO seller",
 		`CREATE USER clerk IDENTIFIED WITH caching_sha2_password BY 'it''s secret'`, "GRANT seller, auditor TO clerk", "SET DEFAULT ROLE seller TO clerk",
@@ -122,7 +144,7 @@ func TestTheRunbookForALostRegion(t *testing.T) {
 	via.varve(0, "", "move", "shop", "--to", "node1")
 
 	// The backup outlasts the node that it was given, which is also the owner, and notices a new database.
-	stop := site{t: t, rig: east.rig, Node: east.members["node1"].Node}.follow("1 of 1 databases", steps[0])
+	stop := site{t: t, rig: east.rig, Node: east.members["node1"].Node}.keepBackedUp(1, steps[0])
 	east.members["node1"].Kill()
 	for _, statement := range []string{
 		"CREATE DATABASE IF NOT EXISTS studio", "CREATE TABLE IF NOT EXISTS studio" + photoTable, "GRANT SELECT ON studio.* TO auditor",
@@ -140,13 +162,16 @@ func TestTheRunbookForALostRegion(t *testing.T) {
 			return err == nil && json.Unmarshal(out, &report) == nil && report.Rows == rows
 		})
 	}
+	if mode == "--policy" {
+		east.await("the accounts have caught up", func() bool { return backupOf(east.statusAt("node3"), "mysql").State == "current" })
+	}
 	stop()
 	east.rig.Kill()
 
 	west := startSite(t)
 	for _, step := range steps[1:] {
-		if slices.Contains(step, "--follow") {
-			west.follow("2 of 2 databases", step)
+		if slices.Contains(step, mode) {
+			west.keepBackedUp(2, step)
 		} else {
 			west.varve(0, "", step...)
 		}

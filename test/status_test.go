@@ -66,6 +66,7 @@ func TestStatusPageInABrowser(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
 	r, first, second := p.rig, p.first, p.second
+	p.exec(first, "call varve.set_backup_policy('file://"+r.Path("backups")+"')") // or the page would warn
 	p.exec(first, "create database `<img src=x onerror=alert(1)>`; create table shop.sales (id int);"+
 		"set long_query_time = 0; select n as `<img src=x onerror=alert(2)>` from shop.t")
 	db := clustertest.Connect(t, first.MySQL, "")
@@ -81,6 +82,7 @@ func TestStatusPageInABrowser(t *testing.T) {
 	page := awaitPage(t, first.HTTP,
 		`All is well · 2 nodes · 3 databases`,
 		`id="commits">[1-9]`,
+		`<td class="">current</td>`,
 		`id="waits-plot".*class="line" d="(M[\d.,]+(L[\d.,]+)?)*M[\d.,]+L[\d.,]+L`, // a gap may follow the commits that set the test up
 		`>shop</td><td class=""><span class=""><i class="dot good"></i>open</span></td><td class="">second<`,
 		`&lt;img src=x onerror=alert\(1\)&gt;`,

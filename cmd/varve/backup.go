@@ -41,19 +41,21 @@ type backupRun struct {
 
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "backup DB --to STORE_URL [--follow]",
+		Use:   "backup DB|--all --to STORE_URL [--policy|--follow]",
 		Short: "Copy a database and its history to another store",
 		Long: `Copy a database, with its history, to another store, or bring that copy up to date. The database's
 owner does the work, with its own credentials, and copies only what is new. If the command is
 interrupted, run it again.
 
-With --follow it keeps the backup seconds behind until it is stopped, and rides out failovers and
-outages. With --all in place of DB it backs up every database, and the accounts.
+With --all in place of DB it backs up every database, and the accounts. With --all --policy it
+stores that as the cluster's policy, and returns. The nodes then keep the backup seconds behind, and
+an idle database costs nothing. With --follow this command does that itself, until it is stopped.
 
 A backup keeps history for as long as the database ever has, and for 14 days at least, unless
---retain says otherwise. Neither a DROP nor a shorter retention of the database reaches it.`,
-		Example: `  varve backup shop --to s3://fernleaf-west/varve?region=us-west-2
-  varve backup --all --to s3://fernleaf-west/varve?region=us-west-2 --follow
+--retain says otherwise. Neither a DROP nor a shorter retention of the database reaches it.
+A --retain that is shorter than the backup's takes effect after three days.`,
+		Example: `  varve backup --all --to 's3://fernleaf-west/varve?region=us-west-2&profile=backups' --policy
+  varve backup shop --to s3://fernleaf-west/varve?region=us-west-2
   varve check shop --store s3://fernleaf-west/varve?region=us-west-2`,
 	}
 	b, to := &backupRun{cmd: cmd}, requiredFlag(cmd, "to", storeUsage)
@@ -64,18 +66,42 @@ A backup keeps history for as long as the database ever has, and for 14 days at 
 	cmd.Flags().BoolVar(&b.follow, "follow", false, "keep the backup up to date until stopped")
 	cmd.Flags().StringVar(&b.retain, "retain", "", "`duration` of the history that the backup keeps, such as 90d")
 	all := allFlag(cmd, "back up every database, and the accounts")
+	// Gain: the same, with no process to keep running, and with no request for an idle database.
+	// Off because only the operator can say where backups go. varve status warns until then.
+	// Turn it on in every cluster whose data matters.
+	// Journal: journal/a-backup-policy.md.
+	policy := cmd.Flags().Bool("policy", false, "with --all: have the nodes keep the backup up to date from now on")
+	endPolicy := cmd.Flags().Bool("end-policy", false, "with --all: have them stop that, and leave the backup as it is")
+	cmd.MarkFlagsMutuallyExclusive("follow", "policy", "end-policy")
 	return adminCommand(cmd, func(admin adminOptions, args []string) (_ any, _ string, err error) {
 		if b.to, err = urlForNodes(*to); err != nil {
 			return nil, "", err
 		}
+		if (*policy || *endPolicy) && !*all {
+			return nil, "", usageError("a policy covers every database: give --all in place of %s", args[0])
+		} else if *endPolicy {
+			_, err := admin.call(cmd.Context(), "end_backup_policy", b.to)
+			return map[string]string{"url": b.to}, "there is no backup policy now; the backup in " + b.to + " stays as it is", err
+		}
 		if b.admin, err = admin.meetNodes(cmd.Context()); err != nil {
 			return nil, "", err
 		}
-		if *all {
+		if *policy {
+			return b.setPolicy(cmd.Context())
+		} else if *all {
 			return b.everything(cmd.Context())
 		}
 		return b.one(cmd.Context(), args[0])
 	})
+}
+
+func (b *backupRun) setPolicy(ctx context.Context) (any, string, error) {
+	rows, err := b.admin.insist(ctx, isFailover, "set_backup_policy", b.to, b.retain)
+	if err != nil {
+		return nil, "", err
+	}
+	return rows[0], fmt.Sprintf("the accounts are backed up, and the nodes now keep every database in %s\n"+
+		`they have %s to go through: "varve status" shows how far they have got`, b.to, rows[0]["databases"]), nil
 }
 
 // allFlag lets --all take the place of a command's database.

@@ -28,6 +28,8 @@ func (p *Process) backupCommands() map[string]session.Command {
 		"backup_departures": {Args: 2, Columns: []string{"name", "id", "until", "mark"}, Run: p.withMark(1, p.departures)},
 		"backup_last_round": {Args: 4, Columns: []string{"obstacle", "mark"}, Run: p.withMark(1, p.lastRound)},
 		"recover_accounts":  {Args: 1, Optional: 3, Columns: []string{"json"}, Run: p.withURL(0, p.recoverAccounts)},
+		"set_backup_policy": {Args: 1, Optional: 1, Columns: []string{"url", "databases"}, Run: p.withURL(0, p.backups.set)},
+		"end_backup_policy": {Args: 1, Run: coded(p.backups.end)},
 		"backup_progress": {Args: 2, Columns: progress, Run: p.withURL(1, func(ctx context.Context, args []string) ([][]string, error) {
 			return progressRow(p.lifecycleManager.BackupProgress(ctx, args[0], args[1]))
 		})},

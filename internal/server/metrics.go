@@ -17,7 +17,7 @@ import (
 
 // startMonitor comes before the node serves, so that one that stands by has metrics too.
 func (p *Process) startMonitor(mux *http.ServeMux, env *db.Env) {
-	p.monitor = metrics.Start(metrics.Config{Env: env, Open: p.node.All, Names: p.databaseNames, NameRow: storage.NameRow})
+	p.monitor = metrics.Start(metrics.Config{Env: env, Open: p.node.All, Names: p.databaseNames, NameRow: storage.NameRow, PolicyLags: p.backups.lags})
 	p.onClose(p.monitor.Close)
 
 	build := prometheus.NewGauge(prometheus.GaugeOpts{
@@ -70,6 +70,7 @@ func (p *Process) collect(out chan<- prometheus.Metric, mayName bool) {
 		s.Times("certificate_expiry_timestamp_seconds", "When the certificate that the node shows to clients, or to etcd, expires.", "use", p.cfg.CertificateExpiries())
 	}
 
+	p.backups.collect(s)
 	objects, bytes := p.lifecycleManager.Deleted()
 	s.Counter("collected_objects_total", "Objects that the collector has deleted.", float64(objects))
 	s.Counter("collected_bytes_total", "Bytes that the collector has deleted.", float64(bytes))

@@ -45,6 +45,7 @@ var commandPrivileges = map[string]account.Staff{
 	"backup_departures": account.Backup,
 	"backup_last_round": account.Backup,
 	"backup_progress":   account.Backup,
+	"set_backup_policy": account.Backup,
 
 	"restore":               onlySuper,
 	"branch":                onlySuper,
@@ -55,7 +56,8 @@ var commandPrivileges = map[string]account.Staff{
 	"recover_accounts":      onlySuper,
 	"set_retention":         onlySuper,
 	"set_default_retention": onlySuper,
-	"set_hot_rows":          onlySuper, // these two change what a tenant's reads promise
+	"end_backup_policy":     onlySuper,
+	"set_hot_rows":          onlySuper, // it changes what a tenant's reads promise
 	"set_log_stores":        onlySuper, // commits go there
 	"set_feed":              onlySuper,
 	"list_commits":          onlySuper,
@@ -64,8 +66,9 @@ var commandPrivileges = map[string]account.Staff{
 
 // checkMayUse keeps staff to the stores that somebody who may read every row has chosen. It comes before the store is opened.
 func (p *Process) checkMayUse(ctx context.Context, url string) error {
-	if session.CallerOf(ctx).IsSuper || stores.CheckWithin(url, p.cfg.BackupStores) == nil {
+	policy := p.system.Last().Policy
+	if session.CallerOf(ctx).IsSuper || policy.Exists() && url == policy.URL || stores.CheckWithin(url, p.cfg.BackupStores) == nil {
 		return nil
 	}
-	return sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to name a store that is not within --backup-stores")
+	return sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to name a store that is neither the backup policy's nor within --backup-stores")
 }

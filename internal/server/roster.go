@@ -137,14 +137,14 @@ type RecoveryPlan struct {
 
 // grantIndex spares each round of each backup from going through every account.
 type grantIndex struct {
-	of         *system.State
+	of         system.Version // of the accounts
 	byDatabase map[string][]string
 }
 
 func (p *Process) grantsOn(state *system.State, database string) []string {
 	index := p.grants.Load()
-	if index == nil || index.of != state {
-		index = &grantIndex{state, describe.GrantsByDatabase(account.Read(state.Accounts))}
+	if index == nil || index.of != state.Accounts.Version {
+		index = &grantIndex{state.Accounts.Version, describe.GrantsByDatabase(account.Read(state.Accounts))}
 		p.grants.Store(index)
 	}
 	return index.byDatabase[system.Fold(database)]

@@ -141,6 +141,7 @@ type Process struct {
 	host             host // the cluster, or else the node
 	system           *system.Cache
 	lifecycleManager *lifecycle.Manager
+	backups          backupPolicy
 	engine           *session.Engine
 	server           *wire.Server
 	logins           *account.Throttle // for MySQL clients and the status page alike
@@ -344,6 +345,8 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		Address: objstore.AddressHash(cfg.Bucket), Sizes: cfg.Options.Sizes, Switches: catalog.Jobs,
 	})
 	p.onClose(p.lifecycleManager.Close)
+	p.backups = backupPolicy{p.lifecycleManager.NewKeeper(lifecycle.Identity{Cluster: p.storeID, Adoption: p.forks.Adoption}), p.node, p.system}
+	p.inBackground(p.backups.keeper.Run)
 	p.startMonitor(mux, env)
 	p.startStatus()
 	p.addAdminPages(mux)

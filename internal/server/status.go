@@ -46,7 +46,7 @@ func (p *Process) ask(ctx context.Context, node rpc.ID) (status.Report, error) {
 
 func (p *Process) report() status.Report {
 	r := status.Report{Report: p.monitor.Report(), Version: version.String(), CachedBytes: map[base.DatabaseID]int64{}}
-	r.RetentionFlag = p.lifecycleManager.Retention
+	r.RetentionFlag, r.Backups = p.lifecycleManager.Retention, p.backups.report()
 	if p.ready.Load() {
 		r.Connections = p.server.Connections()
 	}

@@ -171,7 +171,8 @@ func TestStatusAndLogSpeakOfDatabasesByName(t *testing.T) {
 		must(t, json.Unmarshal([]byte(body), &s))
 		return len(s.Databases) == 2 && s.Databases[1].CommitsPerSecond > 0 && len(s.Windows) == 2
 	})
-	if d := s.Databases[1]; d.Name != "shop" || d.State != "open" || d.Owner != s.Nodes[0].Name || d.Pace != 25 || len(s.Warnings) > 0 {
+	if d := s.Databases[1]; d.Name != "shop" || d.State != "open" || d.Owner != s.Nodes[0].Name || d.Pace != 25 ||
+		len(s.Warnings) != 1 || !strings.HasPrefix(s.Warnings[0], "there is no backup policy") {
 		t.Errorf("got %+v, with warnings %q", d, s.Warnings)
 	}
 	if old, shop := s.Windows[0], s.Windows[1]; !old.Dropped || shop.Dropped || shop.RetentionSeconds != 3*86400 || shop.Earliest.Before(began) {

@@ -41,6 +41,8 @@ type Manifest struct {
 	Description
 	// Retention is how much history the backup keeps, whatever the database does.
 	Retention time.Duration `json:"retention"`
+	// Shortening, unless it is zero, will replace Retention.
+	Shortening Shortening `json:"shortening,omitzero"`
 	// Periods are the times that can be recovered.
 	Periods Periods `json:"periods"`
 	// Naming is that of the end of Periods. It is nil before version.Release040.
@@ -185,6 +187,14 @@ func (m *Manifest) withEdition(edition *manifest.Manifest, covers Period, now ba
 		next.Retired = []Retirement{{Before: m.Previous.Manifest, Edition: m.Number, After: m.Number + 1}}
 	}
 	return next
+}
+
+// ExtendedTo returns a copy whose periods reach a later time. The caller must know that the database had no commit in between.
+func (m *Manifest) ExtendedTo(until base.Timestamp) *Manifest {
+	extended := *m
+	extended.Periods = slices.Clone(m.Periods)
+	extended.Periods[len(m.Periods)-1].Until = until
+	return &extended
 }
 
 func (m *Manifest) isHeld(now base.Timestamp) bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/inventory"
 	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/ledger"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 )
@@ -51,12 +52,14 @@ type Cut struct {
 // Request is what a round needs to know that the database does not.
 type Request struct {
 	Description
-	// Retention, unless it is zero, replaces the backup's. Otherwise that is raised to AtLeast, and a new backup's to AtFirst.
+	// Retention, unless it is zero, replaces the backup's: see ShorteningDelay. Otherwise that is raised to AtLeast, and a new backup's to AtFirst.
 	Retention, AtLeast, AtFirst time.Duration
 	// Dropped keeps the grants of the last round, since those on the name may now be its next holder's.
 	Dropped bool
 	// Following says that the next round comes in seconds.
 	Following bool
+	// ByPolicy says that the lag is reported even while the database is closed, so a lag need not keep it open.
+	ByPolicy bool
 	// Grace is how long a retired edition stays whole, for those who read it without a hold.
 	Grace time.Duration
 }
@@ -224,7 +227,7 @@ func (r *round) enterNames(ctx context.Context, naming Naming) (err error) {
 
 // pin keeps what follows a manifest. Rounds that meet corruption do not renew it, or it would keep the corrupt object for ever.
 func (r *round) pin(ctx context.Context, m *Manifest) error {
-	pin := manifest.BackupPin{For: r.Address, Since: m.Periods.Until(), Expires: r.after(PinLife), Following: r.Following}
+	pin := manifest.BackupPin{For: r.Address, Since: m.Periods.Until(), Expires: r.after(PinLife), Following: r.Following && !r.ByPolicy}
 	if r.stuck {
 		pin.Expires = base.TimestampOf(pin.Since.Time().Add(PinLife))
 	}
@@ -250,9 +253,13 @@ func (r *round) draft(ctx context.Context, cut Cut, landmark *manifest.Manifest)
 	if r.last.Latest == nil && landmark.Archived.Seq == 0 {
 		covers.From = min(max(covers.From, landmark.Written), covers.Until) // when the database was created
 	}
-	retention := cmp.Or(r.Request.Retention, max(cmp.Or(r.last.Retention, r.AtFirst), r.AtLeast))
-	next = r.last.withEdition(editionOf(cut.Manifest), covers, cut.Sure, retention)
-	next.Description = r.Description
+	last, err := r.lastThrough(ctx, cut)
+	if err != nil {
+		return next, err
+	}
+	retention, shortening := r.retentionAfter(last, cut.Sure)
+	next = last.withEdition(editionOf(cut.Manifest), covers, cut.Sure, retention)
+	next.Description, next.Shortening = r.Description, shortening
 	if r.Dropped {
 		next.Grants = r.last.Grants
 	}
@@ -260,6 +267,24 @@ func (r *round) draft(ctx context.Context, cut Cut, landmark *manifest.Manifest)
 		next.Naming = cut.Naming.following(r.last.Naming, r.last.Periods.Until(), cut.Forgotten)
 	}
 	return next, r.expire(ctx, &next)
+}
+
+// lastThrough returns the last manifest. If the database has since forgotten some times in which it had no commit, it extends
+// that manifest's periods over them. Otherwise a database that stays idle for longer than its own retention would leave a gap.
+func (r *round) lastThrough(ctx context.Context, cut Cut) (*Manifest, error) {
+	horizon := cut.Manifest.Horizon
+	if r.last.Latest == nil || r.last.Periods.Until() >= horizon || cut.Checkpoints[0].Commit.Seq > r.last.Latest.Archived.Seq {
+		return r.last, nil
+	}
+	idle := true
+	err := cut.Log(ctx, r.last.Latest.Archived.Seq, func(first base.ArchiveRef) error {
+		idle = first.First.Time > horizon
+		return ledger.ErrStop
+	})
+	if !idle {
+		return r.last, err
+	}
+	return r.last.ExtendedTo(horizon), err
 }
 
 func (r *round) copy(ctx context.Context, cut Cut, have State, listed *inventory.Inventory) (err error) {

@@ -125,6 +125,12 @@ func (e *Env) AwaitsBackup(m *manifest.Manifest, now base.Timestamp) bool {
 	})
 }
 
+// IsFollowed reports whether a command is meant to keep some backup of the database up to date.
+func (d *DB) IsFollowed() bool {
+	m, now := d.chain.Current(), base.TimestampOf(d.Wall())
+	return d.env.AwaitsBackup(m, now) || slices.ContainsFunc(m.Backups, func(p manifest.BackupPin) bool { return p.Following && now < p.Expires })
+}
+
 // BackupLag returns how far behind the present the slowest following backup is, if it lacks the last commit.
 func (d *DB) BackupLag() (lag time.Duration) {
 	if d.env.AwaitsBackup(d.chain.Current(), base.TimestampOf(d.Wall())) {

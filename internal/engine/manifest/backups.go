@@ -34,6 +34,16 @@ func (h History) HeldBack(horizon, now base.Timestamp) base.Timestamp {
 	return horizon
 }
 
+// BackedUpTo returns a time up to which the backup in a store is known to be complete, or zero.
+func (h History) BackedUpTo(store string) base.Timestamp {
+	for _, pin := range h.Backups {
+		if pin.For == store {
+			return pin.Since
+		}
+	}
+	return 0
+}
+
 // Origin is the store that a database was recovered from, for as long as it needs that. The objects of the epochs up
 // to Through are the database's own, and are being copied from there. One that has not arrived is read from there.
 type Origin struct {

@@ -29,11 +29,12 @@ type Rig struct {
 
 	binary, dir string
 
-	mu      sync.Mutex
-	secrets [2]string // see UseSecrets
-	started []*Process
-	builds  map[string]string   // see UseBuild
-	logs    map[string]*os.File // see DivertLog
+	mu        sync.Mutex
+	secrets   [2]string // see UseSecrets
+	variables []string
+	started   []*Process
+	builds    map[string]string   // see UseBuild
+	logs      map[string]*os.File // see DivertLog
 }
 
 // Start runs a store with the varve program at binary. Data and logs go in dir,
@@ -74,6 +75,13 @@ func (r *Rig) UseSecrets(secret, also string) {
 	r.secrets = [2]string{secret, also}
 }
 
+// UseVariable gives later runs an environment variable, as NAME=VALUE.
+func (r *Rig) UseVariable(variable string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.variables = append(r.variables, variable)
+}
+
 // DivertLog has later runs under a name write their standard error to a file, or with nil to their log.
 func (r *Rig) DivertLog(name string, to *os.File) {
 	r.mu.Lock()
@@ -85,10 +93,10 @@ func (r *Rig) DivertLog(name string, to *os.File) {
 // is how an outage picks its victim.
 func (r *Rig) Command(name string, args ...string) *exec.Cmd {
 	r.mu.Lock()
-	binary, secrets := cmp.Or(r.builds[name], r.binary), r.secrets
+	binary, secrets, environment := cmp.Or(r.builds[name], r.binary), r.secrets, append(os.Environ(), r.variables...)
 	r.mu.Unlock()
 	cmd := exec.Command(binary, args...)
-	cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+name, "AWS_SECRET_ACCESS_KEY=dev", "AWS_SESSION_TOKEN=", "AWS_PROFILE=",
+	cmd.Env = append(environment, "AWS_ACCESS_KEY_ID="+name, "AWS_SECRET_ACCESS_KEY=dev", "AWS_SESSION_TOKEN=", "AWS_PROFILE=",
 		"VARVE_CLUSTER_SECRET="+secrets[0], "VARVE_CLUSTER_SECRET_ALSO="+secrets[1])
 	return cmd
 }

@@ -18,6 +18,7 @@ import (
 
 type bucket struct {
 	account   string // as the URL gives it
+	profile   string
 	prefix    string // empty, or ends in a slash
 	scope     *blob.CPKScopeInfo
 	container *container.Client

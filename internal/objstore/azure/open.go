@@ -25,6 +25,7 @@ const connectionVariable = "AZURE_STORAGE_CONNECTION_STRING"
 //
 //	account=NAME             the storage account, reached with a Microsoft Entra identity
 //	encryption-scope=NAME    the scope with whose key the store encrypts new objects
+//	profile=NAME             use AZURE_STORAGE_CONNECTION_STRING_NAME, which also names the account
 //
 // With no account, it uses AZURE_STORAGE_CONNECTION_STRING, or else the account in AZURE_STORAGE_ACCOUNT.
 // A URL cannot name an endpoint. Whoever may start a backup could otherwise have the node's token sent to it.
@@ -34,7 +35,7 @@ func Open(rawURL string) (objstore.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.container, err = connect(b.account, name); err != nil {
+	if b.container, err = connect(b.account, b.profile, name); err != nil {
 		return nil, err
 	}
 	b.prefix = prefix
@@ -45,6 +46,8 @@ func (b *bucket) set(key, value string) error {
 	switch key {
 	case "account":
 		b.account = value
+	case "profile":
+		b.profile = value
 	// Gain: the store encrypts each object with the scope's key. Not measured.
 	// Off because without it the container's own default applies.
 	// Turn it on when that default is not the key that is wanted.
@@ -52,14 +55,14 @@ func (b *bucket) set(key, value string) error {
 	case "encryption-scope":
 		b.scope = &blob.CPKScopeInfo{EncryptionScope: &value}
 	default:
-		return errors.New("unknown setting; there are account and encryption-scope")
+		return errors.New("unknown setting; there are account, encryption-scope and profile")
 	}
 	return nil
 }
 
 var accountName = regexp.MustCompile(`^[a-z0-9]{3,24}$`)
 
-func connect(account, name string) (*container.Client, error) {
+func connect(account, profile, name string) (_ *container.Client, err error) {
 	options := new(container.ClientOptions)
 	options.Transport = remote.NewSender(http.DefaultTransport, checkReply)
 	// Retrying is the Client's job, and TryCreate promises a single PUT.
@@ -67,7 +70,15 @@ func connect(account, name string) (*container.Client, error) {
 	// Expect: 100-continue would add a round trip to every PUT that follows a throttled one.
 	options.ExpectContinueBehavior.Mode = azblob.ExpectContinueModeOff
 
-	if connection := os.Getenv(connectionVariable); connection != "" && account == "" {
+	connection := os.Getenv(connectionVariable)
+	if profile != "" && account != "" {
+		return nil, errors.New("store URL: a profile names its own account, so give only one of them")
+	} else if profile != "" {
+		if connection, err = remote.OfProfile(connectionVariable, profile); err != nil {
+			return nil, err
+		}
+	}
+	if connection != "" && account == "" {
 		client, err := container.NewClientFromConnectionString(connection, name, options)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", connectionVariable, err)

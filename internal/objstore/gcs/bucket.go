@@ -20,6 +20,7 @@ type bucket struct {
 	endpoint, name string
 	prefix         string // empty, or ends in a slash
 	kmsKey         string
+	profile        string
 	emulated       bool
 	objects        *storage.ObjectsService
 }

@@ -51,4 +51,17 @@ func TestAServiceAccountsTokenIsSent(t *testing.T) {
 	if err := b.Create(t.Context(), "x", nil); err != nil {
 		t.Error(err)
 	}
+
+	west := &bucket{name: "bucket", profile: "west"}
+	if _, err := west.connect(t.Context(), server.URL, true); !errors.Is(err, objstore.ErrNoCredentials) {
+		t.Errorf("with a profile that is not set: %v", err)
+	}
+	t.Setenv("GOOGLE_APPLICATION_CREDENTIALS", os.DevNull)
+	t.Setenv("GOOGLE_APPLICATION_CREDENTIALS_WEST", path)
+	if b, err = west.connect(t.Context(), server.URL, true); err == nil {
+		err = b.Create(t.Context(), "x", nil)
+	}
+	if err != nil {
+		t.Errorf("with a profile: %v", err)
+	}
 }

@@ -24,6 +24,7 @@ import (
 // Credentials, or none if STORAGE_EMULATOR_HOST names an emulator. The URL's query may add:
 //
 //	kms-key=NAME    the Cloud KMS key with which the store encrypts new objects
+//	profile=NAME    use the credentials in the file that GOOGLE_APPLICATION_CREDENTIALS_NAME names
 //
 // A URL cannot name an endpoint. Whoever may start a backup could otherwise have the node's token sent to it.
 func Open(ctx context.Context, rawURL string) (_ objstore.Bucket, err error) {
@@ -43,21 +44,34 @@ func Open(ctx context.Context, rawURL string) (_ objstore.Bucket, err error) {
 }
 
 func (b *bucket) set(key, value string) error {
+	if key == "profile" {
+		b.profile = value
+		return nil
+	}
 	// Gain: the store encrypts each object with the customer's key. Not measured.
 	// Off because without it the bucket's own default applies.
 	// Turn it on when that default is not the key that is wanted.
 	// Journal: journal/gcs-and-azure.md.
 	if key != "kms-key" {
-		return errors.New("unknown setting; there is only kms-key")
+		return errors.New("unknown setting; there are kms-key and profile")
 	}
 	b.kmsKey = value
 	return nil
 }
 
 func (b *bucket) connect(ctx context.Context, endpoint string, authenticate bool) (objstore.Bucket, error) {
+	detect := &credentials.DetectOptions{Scopes: []string{storage.DevstorageReadWriteScope}}
+	if b.profile != "" {
+		file, err := remote.OfProfile("GOOGLE_APPLICATION_CREDENTIALS", b.profile)
+		if err != nil {
+			return nil, err
+		}
+		//lint:ignore SA1019 The file is the operator's, as is the one that is otherwise detected, and may be of any type.
+		detect.CredentialsFile = file
+	}
 	client, err := httptransport.NewClient(&httptransport.Options{
 		BaseRoundTripper:      remote.NewSender(http.DefaultTransport, b.checkReply),
-		DetectOpts:            &credentials.DetectOptions{Scopes: []string{storage.DevstorageReadWriteScope}},
+		DetectOpts:            detect,
 		DisableAuthentication: !authenticate,
 		DisableTelemetry:      true,
 	})

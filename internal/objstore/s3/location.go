@@ -17,6 +17,7 @@ type location struct {
 	prefix    string // empty, or ends in a slash
 	endpoint  string
 	region    string
+	profile   string
 	pathStyle *bool
 	sse       types.ServerSideEncryption
 	kmsKey    *string
@@ -52,6 +53,8 @@ func (l *location) set(key, value string) (err error) {
 		l.endpoint = value
 	case "region":
 		l.region = value
+	case "profile":
+		l.profile = value
 	// Gain: it reaches a store that has no host name for each bucket. Not measured.
 	// Off because Amazon's endpoints have such names. With a custom endpoint it is on already.
 	// Turn it on when the bucket's host name does not resolve, or does not match the certificate.
@@ -79,7 +82,7 @@ func (l *location) set(key, value string) (err error) {
 	case "checksum":
 		l.checksum, err = strconv.ParseBool(value)
 	default:
-		return errors.New("unknown setting; there are endpoint, region, path-style, sse, sse-kms-key and checksum")
+		return errors.New("unknown setting; there are endpoint, region, profile, path-style, sse, sse-kms-key and checksum")
 	}
 	return err
 }

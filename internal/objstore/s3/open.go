@@ -28,6 +28,7 @@ const defaultRegion = "us-east-1"
 //
 //	endpoint=URL       instead of AWS_ENDPOINT_URL
 //	region=NAME        instead of AWS_REGION
+//	profile=NAME       of the AWS files, whose credentials then take the place of any others
 //	path-style=BOOL    the default is true for a custom endpoint
 //	sse=ALGORITHM      server-side encryption: AES256, aws:kms or aws:kms:dsse
 //	sse-kms-key=ID     the key for aws:kms, which it implies
@@ -59,6 +60,7 @@ func (l location) loadConfig(ctx context.Context) (aws.Config, error) {
 	return config.LoadDefaultConfig(ctx,
 		config.WithRegion(l.region),
 		config.WithDefaultRegion(defaultRegion),
+		config.WithSharedConfigProfile(l.profile),
 		// Only the SDK's own kind of client can be given AWS_CA_BUNDLE.
 		config.WithHTTPClient(awshttp.NewBuildableClient()))
 }

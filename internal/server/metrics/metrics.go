@@ -37,12 +37,16 @@ func (m *Monitor) Collect(s Series, mayName bool) {
 	if mayName {
 		names = m.cfg.Names()
 	}
-	labelled := m.collectTotals(s)
+	var policyLags map[base.DatabaseID]time.Duration
+	if m.cfg.PolicyLags != nil {
+		policyLags = m.cfg.PolicyLags()
+	}
+	labelled := m.collectTotals(s, policyLags)
 	s.prefix += "database_"
 	for _, manager := range labelled {
 		id := manager.DB().ID()
 		s := s.with("database", strings.ToValidUTF8(cmp.Or(names[id], id.String()), "?"))
-		s.database(manager)
+		s.database(manager, policyLags[id])
 		s.hotRows(m.hotRowsOf(id), mayName)
 		s.store(env.StoreFor(id).Stats())
 		s.cache(pages.Databases[id], traffic[id])
@@ -50,13 +54,16 @@ func (m *Monitor) Collect(s Series, mayName bool) {
 }
 
 // collectTotals returns the databases that should have series of their own.
-func (m *Monitor) collectTotals(s Series) []*txn.Manager {
+func (m *Monitor) collectTotals(s Series, policyLags map[base.DatabaseID]time.Duration) []*txn.Manager {
 	type candidate struct {
 		manager *txn.Manager
 		commits uint64
 	}
 	var candidates []candidate
 	var longestLag, longestBackupLag time.Duration
+	for _, lag := range policyLags {
+		longestBackupLag = max(longestBackupLag, lag)
+	}
 	recovering := 0
 	m.mu.Lock()
 	waits, replaced := m.waits, m.replaced
@@ -66,7 +73,7 @@ func (m *Monitor) collectTotals(s Series) []*txn.Manager {
 			c.commits, used = w.timeline.Last(CostOver).Waits.Commits.Total(), time.Since(w.used) < labelledFor
 		}
 		longestLag = max(longestLag, stats.CheckpointLag)
-		backupLag := manager.DB().BackupLag()
+		backupLag := max(manager.DB().BackupLag(), policyLags[id])
 		longestBackupLag = max(longestBackupLag, backupLag)
 		if manager.DB().Fetching() != nil {
 			recovering++
@@ -79,7 +86,7 @@ func (m *Monitor) collectTotals(s Series) []*txn.Manager {
 
 	s.waits(waits)
 	s.Gauge("checkpoint_lag_seconds", "The greatest checkpoint lag of any open database.", longestLag.Seconds())
-	s.Gauge("backup_lag_seconds", "The greatest backup lag of any open database.", longestBackupLag.Seconds())
+	s.Gauge("backup_lag_seconds", "The greatest backup lag of any database that is open here, or that the backup policy has this node answer for.", longestBackupLag.Seconds())
 	s.Gauge("recovering_databases", "Open databases that still need the backup that they were recovered from.", float64(recovering))
 	s.Counter("replacements_total", "Times that another node took a database that was open here.", float64(replaced))
 	s.Gauge("unlabelled_databases", "Busy databases that have no series of their own, there being too many.", float64(max(0, len(candidates)-maxLabelled)))
@@ -94,7 +101,7 @@ func (m *Monitor) collectTotals(s Series) []*txn.Manager {
 	return labelled
 }
 
-func (s Series) database(manager *txn.Manager) {
+func (s Series) database(manager *txn.Manager, policyLag time.Duration) {
 	s.waits(manager.Waits())
 	t := manager.Stats()
 	s.Counter("transactions_total", "Transactions begun, those that only read included.", float64(t.Begun))
@@ -111,7 +118,7 @@ func (s Series) database(manager *txn.Manager) {
 	s.Gauge("commit_lead_seconds", "How far ahead commits are being dated, so that reads of busy rows need not wait. No commit is quicker.", d.Lead.Seconds())
 	s.Counter("commits_dated_ahead_total", "Commits that were dated ahead.", float64(d.DatedAhead))
 	s.Gauge("checkpoint_lag_seconds", "The age of the oldest commit that is in no checkpoint.", d.CheckpointLag.Seconds())
-	s.Gauge("backup_lag_seconds", "The age of a backup that should be following, if it lacks the last commit.", manager.DB().BackupLag().Seconds())
+	s.Gauge("backup_lag_seconds", "The age of a backup that should be following, if it lacks the last commit.", max(manager.DB().BackupLag(), policyLag).Seconds())
 	s.Gauge("memtable_bytes", "Memory held by commits that are in no checkpoint.", float64(d.MemtableBytes))
 	s.Gauge("epoch", "Rises each time that the database is opened, on any node.", float64(d.Epoch))
 	s.Flag("leased", "Whether the lease holds now. An idle database lets it lapse.", d.Leased)

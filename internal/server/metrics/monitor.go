@@ -35,6 +35,8 @@ type Config struct {
 	Names func() map[base.DatabaseID]string
 	// NameRow says which row of which table a key belongs to.
 	NameRow func(ctx context.Context, state db.Reader, key []byte) (table, row string)
+	// PolicyLags, unless it is nil, returns how far the backup policy is behind, for each database that it is behind with, open or not.
+	PolicyLags func() map[base.DatabaseID]time.Duration
 }
 
 // Monitor is safe for concurrent use.

@@ -42,6 +42,7 @@ type Report struct {
 	Connections   int
 	CachedBytes   map[base.DatabaseID]int64
 	Warnings      []string
+	Backups       BackupReport
 }
 
 // Sources are where a Gatherer finds things out.
@@ -118,6 +119,7 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 		added.Size, added.StorageDollarsPerMonth = sizes[d.ID], round(storageDollars(sizes[d.ID]))
 		s.StoredBytes += ownBytes(added.Size)
 	}
+	s.describeBackups(state, reports)
 	s.StorageDollarsPerMonth = round(objstore.StorageDollars(s.StoredBytes))
 	return s
 }

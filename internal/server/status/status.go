@@ -19,6 +19,7 @@ type Status struct {
 	Time     time.Time `json:"time"`
 	Warnings []string  `json:"warnings"`
 	Store    Store     `json:"store"`
+	Policy   *Policy   `json:"backup_policy"` // nil if there is none
 	Figures
 	// StoredBytes is what the databases that have names take of the store, as far as they have been measured.
 	StoredBytes            int64   `json:"stored_bytes"`
@@ -76,6 +77,7 @@ type Database struct {
 	CachedBytes int64  `json:"cached_bytes"`
 	Pace        int    `json:"pace"`
 	ReadOnly    bool   `json:"read_only,omitempty"`
+	Backup      Backup `json:"backup"`
 	// HotRowsLevel is set if the database has one of its own. PipelineHotRows is then "on" or "off".
 	HotRowsLevel    string `json:"hot_rows_level,omitempty"`
 	PipelineHotRows string `json:"pipeline_hot_rows,omitempty"`

@@ -32,11 +32,11 @@ func (s Status) String() string {
 		// Rounded up, so that it can be given to varve restore.
 		earliest[w.ID] = w.Earliest.Add(time.Second - 1).Format(time.RFC3339)
 	}
-	fmt.Fprintln(table, "\nDATABASE\tSTATE\tOWNER\tSTANDBY\tCOMMITS/S\tP50\tP99\t$/MONTH\tPACE\tDATA\tHISTORY\tCACHED\tRESTORABLE FROM")
+	fmt.Fprintln(table, "\nDATABASE\tSTATE\tOWNER\tSTANDBY\tCOMMITS/S\tP50\tP99\t$/MONTH\tPACE\tDATA\tHISTORY\tCACHED\tRESTORABLE FROM\tBACKUP")
 	for _, d := range s.Databases {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n",
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\n",
 			printable(d.Name), d.stateAndMode(), cmp.Or(d.Owner, "-"), cmp.Or(d.Standby, "-"), d.cells(), d.Pace,
-			d.measured(d.DataBytes), d.measured(d.HistoryBytes), size(d.CachedBytes), cmp.Or(earliest[d.ID], "-"))
+			d.measured(d.DataBytes), d.measured(d.HistoryBytes), size(d.CachedBytes), cmp.Or(earliest[d.ID], "-"), d.Backup.cell())
 	}
 	table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")
@@ -62,6 +62,7 @@ func (s Status) writeSummary(out io.Writer) {
 	}
 	fmt.Fprintln(out)
 	s.Store.write(out)
+	s.Policy.write(out)
 }
 
 func (n Node) pressure() string {

@@ -78,9 +78,9 @@ func (s Status) withoutTenants() Status {
 		return !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == strings.TrimSuffix(subject, ":") }) ||
 			slices.ContainsFunc(s.Databases, func(d Database) bool { return strings.HasPrefix(warning, d.Name+": ") })
 	})
-	s.Databases, s.Windows = slices.Clone(s.Databases), []Window{}
+	s.Databases, s.Windows, s.Policy = slices.Clone(s.Databases), []Window{}, nil
 	for i, d := range s.Databases {
-		s.Databases[i].Name, s.Databases[i].HotRows = d.ID, nil
+		s.Databases[i].Name, s.Databases[i].HotRows, s.Databases[i].Backup.Failure = d.ID, nil, ""
 	}
 	return s
 }

@@ -371,6 +371,17 @@ func (n *Node) ReleaseNameless(state *system.State, id base.DatabaseID) {
 	}
 }
 
+// ReleaseUnused closes a database in which no transaction has begun since it was opened, and reports whether it has closed.
+// It leaves one that is being collected, or is copying itself from a backup.
+func (n *Node) ReleaseUnused(ctx context.Context, id base.DatabaseID) bool {
+	d, manager := n.lookup(id), n.Opened(id)
+	if d == nil || manager == nil || manager.Stats().Begun > 0 || manager.DB().InMaintenance() || manager.DB().Fetching() != nil {
+		return false
+	}
+	d.release()
+	return await(ctx, d.ended) == nil
+}
+
 // StartOpening is Open without the wait. It does nothing if the node is stopping.
 func (n *Node) StartOpening(id base.DatabaseID) { n.tenure(id) }
 

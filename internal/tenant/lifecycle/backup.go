@@ -34,50 +34,71 @@ func (s *Manager) Backup(ctx context.Context, r BackupRequest) (backup.Result, e
 	if err != nil {
 		return backup.Result{}, err
 	}
-	source, request, err := s.describeBackup(ctx, r)
-	if err == nil && request.Dropped {
-		err = s.checkNotErased(ctx, store, source)
-	}
-	if err == nil && request.Dropped {
-		err = s.checkEnteredInOrder(ctx, store, source)
-	}
+	prepared, err := s.prepareRound(ctx, store, r)
 	if err != nil {
 		return backup.Result{}, err
 	}
-	update := func(d *db.DB) (backup.Result, error) {
-		result, err := store.Update(ctx, unexpired{d, s, r.Database, r.departed}, request)
-		if base.IsCorruption(err) { // a round's hold ends with its owner, and the next may then delete what it was to copy
-			err = cmp.Or(d.Confirm(ctx, 0), err)
-		}
-		return result, err
-	}
-	if opened := s.Host.Opened(source.ID); opened != nil && r.Following { // which must not count as use, or it would never be idle
-		return update(opened.DB())
-	} else if m, stored := s.backupOfClosed(ctx, store, source.ID, request); m != nil {
+	id, request := prepared.source.ID, prepared.Request
+	if opened := s.Host.Opened(id); opened != nil && r.Following { // which must not count as use, or it would never be idle
+		return s.round(ctx, store, opened.DB(), r, request)
+	} else if m, stored := s.backupOfClosed(ctx, store, id, request); m != nil {
 		return backup.Result{Manifest: m}, s.markIdle(ctx, store, stored)
 	}
-	d, err := s.open(ctx, source.ID)
+	d, err := s.open(ctx, id)
 	if err != nil {
 		return backup.Result{}, err
 	}
-	return update(d)
+	return s.round(ctx, store, d, r, request)
 }
 
-func (s *Manager) describeBackup(ctx context.Context, r BackupRequest) (source system.Database, request backup.Request, _ error) {
+func (s *Manager) round(ctx context.Context, store *backup.Store, d *db.DB, r BackupRequest, request backup.Request) (backup.Result, error) {
+	result, err := store.Update(ctx, unexpired{d, s, r.Database, r.departed}, request)
+	if base.IsCorruption(err) { // a round's hold ends with its owner, and the next may then delete what it was to copy
+		err = cmp.Or(d.Confirm(ctx, 0), err)
+	}
+	return result, err
+}
+
+// preparedRound is what one state of the system database says of a round.
+type preparedRound struct {
+	backup.Request
+	source system.Database
+	state  *system.State
+}
+
+// prepareRound is describeBackup, but refuses a dropped database that must not enter the backup.
+func (s *Manager) prepareRound(ctx context.Context, store *backup.Store, r BackupRequest) (preparedRound, error) {
+	p, err := s.describeBackup(ctx, r)
+	if err == nil && p.Dropped {
+		err = s.checkNotErased(ctx, store, p.source)
+	}
+	if err == nil && p.Dropped {
+		err = s.checkEnteredInOrder(ctx, store, p.source)
+	}
+	return p, err
+}
+
+func (s *Manager) describeBackup(ctx context.Context, r BackupRequest) (preparedRound, error) {
 	state, err := s.System.Refresh(ctx)
 	if err != nil {
-		return source, request, err
+		return preparedRound{}, err
 	}
-	if source, err = find(state, r.Database, present); err != nil {
-		return source, request, err
+	source, err := find(state, r.Database, present)
+	if err != nil {
+		return preparedRound{}, err
 	}
-	request = backup.Request{
+	request := backup.Request{
 		Description: backup.Description{Name: source.Name, Format: state.ClusterVersion(), Grants: s.Grants(state, source.Name)},
 		Retention:   r.Retention, AtLeast: state.Retention(source.ID, s.Retention), AtFirst: system.DefaultRetention,
 		Dropped: state.IsDropped(source.ID), Following: r.Following, Grace: backupGrace,
 	}
 	request.Settings, err = json.Marshal(state.Settings(source.ID))
-	return source, request, err
+	return preparedRound{request, source, state}, err
+}
+
+// hasAllOf reports whether a backup has every commit of one of its database's manifests.
+func hasAllOf(m *backup.Manifest, stored *manifest.Manifest) bool {
+	return m.Latest != nil && m.Latest.Number <= stored.Number && m.Latest.Archived == stored.Archived
 }
 
 // backupOfClosed returns the manifests of a following backup and of its database, if the backup seems to lack nothing, and nobody has
@@ -91,7 +112,7 @@ func (s *Manager) backupOfClosed(ctx context.Context, store *backup.Store, id ba
 		return nil, nil
 	}
 	m, err := store.Recent(ctx, id)
-	if err != nil || m.Latest == nil || m.Latest.Number > stored.Number || m.Latest.Archived != stored.Archived || !reflect.DeepEqual(m.Description, r.Description) {
+	if err != nil || !hasAllOf(m, stored) || !reflect.DeepEqual(m.Description, r.Description) {
 		return nil, nil
 	}
 	return m, stored

@@ -40,19 +40,21 @@ func withVaultAt(t *testing.T, at version.Cluster, test func(r *rig, vault *sims
 		r := newRig(t, db.NewEnv(cfg), db.Options{}, time.Hour)
 		r.bucket, r.others, r.Grants = bucket, &others, func(*system.State, string) []string { return nil }
 		r.AccountName = func(account []byte) string { return string(account) }
-		r.Roster = func(state *system.State) backup.Roster {
-			roster := backup.Roster{Format: state.ClusterVersion()}
-			for _, d := range state.Databases() {
-				roster.Databases = append(roster.Databases, backup.Entry(d))
-			}
-			for user, password := range state.Accounts.Scan(kv.Span{}) {
-				roster.Accounts = append(roster.Accounts, []byte(user+":"+password))
-			}
-			return roster
-		}
+		r.Roster = rosterOf
 		r.beginAt(at)
 		test(r, vault)
 	})
+}
+
+func rosterOf(state *system.State) backup.Roster {
+	roster := backup.Roster{Format: state.ClusterVersion()}
+	for _, d := range state.Databases() {
+		roster.Databases = append(roster.Databases, backup.Entry(d))
+	}
+	for user, password := range state.Accounts.Scan(kv.Span{}) {
+		roster.Accounts = append(roster.Accounts, []byte(user+":"+password))
+	}
+	return roster
 }
 
 func (r *rig) beginAt(at version.Cluster) {

@@ -109,10 +109,7 @@ func (source idleSource) extend(m *backup.Manifest, to base.Timestamp) *backup.M
 	if m.Latest == nil || m.Latest.DB != source.ID || m.Latest.Archived.Seq != source.Last || m.Periods.Until() >= to {
 		return m
 	}
-	extended := *m
-	extended.Periods = slices.Clone(m.Periods)
-	extended.Periods[len(m.Periods)-1].Until = to
-	return &extended
+	return m.ExtendedTo(to)
 }
 
 // findBackup is backup.Store.Find, for the times after a database has closed too. The idleSource is zero unless it was needed.

@@ -75,10 +75,11 @@ func (s *Manager) lastRound(ctx context.Context, r BackupRequest, until base.Tim
 	if err != nil {
 		return err
 	}
-	source, _, err := s.describeBackup(ctx, r)
+	described, err := s.describeBackup(ctx, r)
 	if err != nil {
 		return err
 	}
+	source := described.source
 	m, err := store.Recent(ctx, source.ID)
 	if err != nil || m.Periods.Until() >= until && !s.mayOverclaim(ctx, m, until) {
 		return err

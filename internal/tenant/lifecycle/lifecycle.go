@@ -52,6 +52,8 @@ type Host interface {
 	Held() []base.DatabaseID
 	// ReleaseNameless closes a database that has no name in the state, unless a restore is using it.
 	ReleaseNameless(*system.State, base.DatabaseID)
+	// ReleaseUnused closes a database unless it has been used since it was opened, and reports whether it has closed.
+	ReleaseUnused(context.Context, base.DatabaseID) bool
 }
 
 // Config is what a Manager needs.

@@ -29,6 +29,12 @@ func (s *State) BackupsOf(id base.DatabaseID, now base.Timestamp) (stores []stri
 	return stores
 }
 
+// LacksBackup reports whether there are databases, but neither a policy nor a backup that follows them all.
+func (s *State) LacksBackup(now base.Timestamp) bool {
+	_, first, exists := s.names.rows.Min()
+	return exists && !s.Policy.Exists() && len(s.BackupsOf(first.ID, now)) == 0
+}
+
 func applyBackups(ctx context.Context, w *writer, change Change) error {
 	for store, until := range change.Backups {
 		var value kv.Value

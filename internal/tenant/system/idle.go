@@ -3,6 +3,7 @@ package system
 import (
 	"context"
 	"crypto/rand"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 )
@@ -20,6 +21,10 @@ type Idle struct {
 	// Proved says that no commit follows Last for as long as the row stays as it is.
 	Proved bool     `json:"proved,omitempty"`
 	Last   base.Seq `json:"last,omitempty"`
+	// Policy, in a proof, is the nonce of a BackupPolicy whose backup lacks nothing of the database.
+	Policy string `json:"policy,omitempty"`
+	// Since is when a database that is awake became so.
+	Since base.Timestamp `json:"since,omitempty"`
 }
 
 // IdleChange replaces a database's Idle. Unless Old is nil, it must be that.
@@ -37,21 +42,31 @@ func (s *State) Idle(id base.DatabaseID) Idle {
 
 // MarkIdle records that a database has no commit after last, if bind succeeds in creating the manifest that Idle describes.
 func (c *Cache) MarkIdle(ctx context.Context, id base.DatabaseID, last base.Seq, bind func() error) error {
-	old, proposed := c.Last().Idle(id), Idle{Nonce: rand.Text()}
-	err := c.store.Apply(ctx, Change{Idle: &IdleChange{id, &old, proposed}})
-	if err == nil {
-		err = bind()
+	return c.Settle(ctx, id, c.Last().Idle(id), last, "", bind)
+}
+
+// Settle is MarkIdle that also gives the proof the nonce of a policy. It returns ErrStale if the database's Idle is no longer old.
+func (c *Cache) Settle(ctx context.Context, id base.DatabaseID, old Idle, last base.Seq, policy string, bind func() error) error {
+	if !old.Proved || old.Last != last {
+		proposed := Idle{Nonce: rand.Text(), Since: old.Since}
+		err := c.store.Apply(ctx, Change{Idle: &IdleChange{id, &old, proposed}})
+		if err == nil {
+			err = bind()
+		}
+		if err != nil {
+			return err
+		}
+		old = proposed
 	}
-	if err != nil {
-		return err
-	}
-	return c.store.Apply(ctx, Change{Idle: &IdleChange{id, &proposed, Idle{proposed.Nonce, true, last}}})
+	return c.store.Apply(ctx, Change{Idle: &IdleChange{id, &old, Idle{Nonce: old.Nonce, Proved: true, Last: last, Policy: policy}}})
 }
 
 // Wake records that a database may have more commits.
 func (c *Cache) Wake(ctx context.Context, id base.DatabaseID) error {
-	return c.store.Apply(ctx, Change{Idle: &IdleChange{DB: id, New: Idle{Nonce: rand.Text()}}})
+	return c.store.Apply(ctx, Change{Idle: &IdleChange{DB: id, New: awake(c.Now())}})
 }
+
+func awake(now time.Time) Idle { return Idle{Nonce: rand.Text(), Since: base.TimestampOf(now)} }
 
 func applyIdle(ctx context.Context, w *writer, change Change) error {
 	for _, dead := range change.Exhume { // which is how every database ends

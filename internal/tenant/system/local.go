@@ -26,6 +26,7 @@ import (
 //	'i' | id             Rest, as JSON
 //	'l' | version uint64 | key   empty: that version wrote that key
 //	'n' | folded name    Database, as JSON
+//	'p'                  BackupPolicy, as JSON
 //	'r' | Reader         empty
 //	's' | id             Settings, as JSON
 //	't' | id             Tombstone, as JSON
@@ -41,6 +42,7 @@ const (
 	restTag          = 'i'
 	logTag           = 'l'
 	nameTag          = 'n'
+	policyTag        = 'p'
 	readerTag        = 'r'
 	settingsTag      = 's'
 	tombstoneTag     = 't'
@@ -118,7 +120,7 @@ func (l Local) apply(ctx context.Context, change Change, permit txn.Permit) erro
 	return l.run(ctx, opts, func(t *txn.Txn) error {
 		w := &writer{txn: t}
 		// The header comes last. Every change locks it, and the other parts may have to wait for pages.
-		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyRests, applyIdle, applyBackups, applyHeader} {
+		for _, part := range []func(context.Context, *writer, Change) error{checkGranted, applyNames, applyCluster, applyGlobals, applyAccounts, applyRests, applyIdle, applyBackups, applyPolicy, oweRounds, applyHeader} {
 			if err := part(ctx, w, change); err != nil {
 				return err
 			}

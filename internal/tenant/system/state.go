@@ -14,6 +14,7 @@ import (
 type State struct {
 	Version   Version
 	Cluster   ClusterSettings
+	Policy    BackupPolicy
 	Globals   map[string]string // the variables that SET GLOBAL has set
 	Accounts  Accounts
 	Finalised version.Cluster // read it with ClusterVersion: release 0.1.0 stores none
@@ -25,7 +26,7 @@ type State struct {
 	formers    table[Former]         // by Fold(name) and Turn, and by ID
 	settings   table[Settings]       // by ID
 	rests      table[Rest]           // by ID
-	idles      table[Idle]           // by ID
+	idles      table[Idle]           // by ID, and again if no policy has settled it
 	backups    table[base.Timestamp] // see BackupsChange
 }
 
@@ -82,7 +83,7 @@ func (s *State) WithSystem() map[string]Database {
 // clone returns a state that rows can be applied to. Others may read s meanwhile, but not clone it.
 func (s *State) clone() *State {
 	next := &State{
-		Version: s.Version, Cluster: s.Cluster, Globals: map[string]string{}, Finalised: s.Finalised, Forgotten: s.Forgotten,
+		Version: s.Version, Cluster: s.Cluster, Policy: s.Policy, Globals: map[string]string{}, Finalised: s.Finalised, Forgotten: s.Forgotten,
 		Accounts: s.Accounts, names: s.names.clone(), tombstones: s.tombstones.clone(), formers: s.formers.clone(), settings: s.settings.clone(), rests: s.rests.clone(),
 		backups: s.backups.clone(), idles: s.idles.clone(),
 	}
@@ -115,10 +116,9 @@ func (s *State) applyRow(row Row) (err error) {
 	case wholeAccountsTag:
 		s.Accounts.Data = append(s.Accounts.Data, row.Value...)
 	case clusterTag:
-		s.Cluster = (ClusterSettings{})
-		if !row.Deleted {
-			err = json.Unmarshal(row.Value, &s.Cluster)
-		}
+		s.Cluster, err = decodeOrZero[ClusterSettings](row)
+	case policyTag:
+		s.Policy, err = decodeOrZero[BackupPolicy](row)
 	case globalTag:
 		delete(s.Globals, string(row.Key[1:]))
 		if !row.Deleted {
@@ -139,11 +139,18 @@ func (s *State) applyRow(row Row) (err error) {
 	case restTag:
 		err = s.rests.apply(row, func(string, Rest) string { return "" })
 	case idleTag:
-		err = s.idles.apply(row, func(string, Idle) string { return "" })
+		err = s.idles.apply(row, indexUnsettled)
 	case settingsTag:
 		err = s.settings.apply(row, func(string, Settings) string { return "" })
 	}
 	return err
+}
+
+func decodeOrZero[V any](row Row) (v V, err error) {
+	if !row.Deleted {
+		err = json.Unmarshal(row.Value, &v)
+	}
+	return v, err
 }
 
 // Decode returns the state in a scan of the whole system database, which it closes.

@@ -132,6 +132,8 @@ type Change struct {
 	Rests map[base.DatabaseID]Rest `json:"rests,omitempty"`
 	// Idle is a change of its own too: see Cache.MarkIdle.
 	Idle *IdleChange `json:"idle,omitempty"`
+	// Policy, unless it is nil, replaces State.Policy.
+	Policy *BackupPolicy `json:"policy,omitempty"`
 	// Forgotten raises State.Forgotten.
 	Forgotten base.Timestamp `json:"forgotten,omitempty"`
 	// Finalise raises the cluster version. Every listed reader must support it.

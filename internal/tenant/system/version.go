@@ -29,7 +29,7 @@ func (s *State) Active(c version.Cluster) bool { return s.ClusterVersion() >= c 
 // owner of the system database must support it, or it would ignore the fields that it does
 // not know, and report success.
 func (c Change) Needs() version.Cluster {
-	if c.Idle != nil || c.Cluster != nil && c.Cluster.New.LogStores.Chosen {
+	if c.Idle != nil || c.Policy != nil || c.Cluster != nil && c.Cluster.New.LogStores.Chosen {
 		return version.Release050
 	}
 	isNew := len(c.AccountRows)+len(c.Rests)+len(c.Backups) > 0

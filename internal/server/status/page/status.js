@@ -73,6 +73,7 @@ function showDatabases(s) {
     ["History", "number", size("history_bytes")],
     ["Pace", "number", (d) => `${d.pace}/s`],
     ["Checkpoint", "number", ifOpen((d) => duration(Math.round(d.checkpoint_lag_seconds)))],
+    ["Backup", "", (d) => (d.backup.state === "behind" ? `${duration(Math.ceil(d.backup.lag_seconds))} behind` : d.backup.state)],
     ["Cached", "number", ifOpen((d) => bytes(d.cached_bytes))],
   ], shown);
   $("databases-note").textContent = shown.length < found.length ? `The ${maxRows} busiest of ${amount(found.length)}. Filter to see others.` : "";
