@@ -62,7 +62,7 @@ type Client struct {
 	atomicity    *atomicity
 	clock        *clock.Checked
 	witness      *clock.Witness
-	lastingName  string
+	lastingName  *atomic.Pointer[string]
 	syncTurn     chan struct{} // held while asking the store for the time
 	tenant, root *tenant
 	fallback     Fallback // of this view; mostly nil
@@ -80,8 +80,9 @@ func NewClient(b Bucket, cfg Config) *Client {
 		readStall: &silence{start: time.Now()}, badReads: &silence{start: time.Now()}, throttledAt: new(atomic.Pointer[time.Time]),
 		rejections: &rejections{patience: cfg.RejectionPatience, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))},
 		clock:      clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
-		atomicity: &atomicity{created: make(chan struct{}, 1)}, lastingName: cfg.LastingName,
+		atomicity: &atomicity{created: make(chan struct{}, 1)}, lastingName: new(atomic.Pointer[string]),
 	}
+	c.SetLastingName(cfg.LastingName)
 	c.witness = &clock.Witness{Read: c.readStoresClock}
 	return c
 }

@@ -10,6 +10,9 @@ import (
 // Witness returns the store's clock, as its dates tell it.
 func (c *Client) Witness() *clock.Witness { return c.witness }
 
+// SetLastingName changes Config.LastingName.
+func (c *Client) SetLastingName(name string) { c.lastingName.Store(&name) }
+
 type dateWantedKey struct{}
 
 func (c *Client) readStoresClock(ctx context.Context) (clock.Told, error) {
@@ -17,8 +20,8 @@ func (c *Client) readStoresClock(ctx context.Context) (clock.Told, error) {
 	told.Store(new(clock.Told))
 	// S3 dates an error only to two seconds, which is a whole lease. So there the question is a read that succeeds.
 	name, part := clockName, Range{}
-	if c.lastingName != "" && c.clock.BestDated() == clock.SuccessfulRead {
-		name, part = c.lastingName, Range{Length: 1}
+	if lasting := *c.lastingName.Load(); lasting != "" && c.clock.BestDated() == clock.SuccessfulRead {
+		name, part = lasting, Range{Length: 1}
 	}
 	err := c.askTimeByReading(context.WithValue(ctx, dateWantedKey{}, told), name, part)
 	return *told.Load(), err

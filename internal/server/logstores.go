@@ -28,6 +28,7 @@ func (p *Process) openLogStores(ctx context.Context) error {
 		Open: open, Client: objstore.Config{Clock: p.cfg.Clock, Logger: p.cfg.Logger}, Adoption: p.forks.Adoption,
 	})
 	p.onClose(p.logStores.Close)
+	p.inBackground(p.seatLogStores)
 	if len(p.cfg.LogStores) == 0 {
 		return nil
 	}

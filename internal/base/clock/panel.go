@@ -2,6 +2,7 @@ package clock
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -22,13 +23,14 @@ const (
 // Panel is a node's witnesses: some peers, and the store for when none of them answers. All who wait together share one question.
 // Until Convene, and if it is nil, this machine's clock is trusted, and nobody waits. It is safe for concurrent use.
 type Panel struct {
-	next   atomic.Pointer[Question]
-	latest atomic.Pointer[finding] // of the last question that was answered
-	peers  atomic.Pointer[[]*Witness]
-	spares atomic.Pointer[[]*Witness]
-	alone  atomic.Bool  // see Alone
-	thawed atomic.Int64 // an Instant
-	wake   chan struct{}
+	next      atomic.Pointer[Question]
+	latest    atomic.Pointer[finding] // of the last question that was answered
+	peers     atomic.Pointer[[]*Witness]
+	spares    atomic.Pointer[[]*Witness]
+	logStores atomic.Pointer[[]*Witness]
+	alone     atomic.Bool  // see Alone
+	thawed    atomic.Int64 // an Instant
+	wake      chan struct{}
 }
 
 // Question stands for the arrival of a request: it had not been asked by then.
@@ -75,6 +77,7 @@ func (c *Checked) Convene(store *Witness) (adjourn func()) {
 	p.wake = make(chan struct{}, 1)
 	p.peers.CompareAndSwap(nil, new([]*Witness))
 	p.spares.CompareAndSwap(nil, new([]*Witness))
+	p.logStores.CompareAndSwap(nil, new([]*Witness))
 	p.next.Store(newQuestion(1))
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &sitting{Panel: p, own: c, store: store, answers: make(chan answer)}
@@ -91,6 +94,13 @@ func (p *Panel) SetPeers(peers []*Witness, spares ...*Witness) {
 	if p != nil {
 		p.peers.Store(&peers)
 		p.spares.Store(&spares)
+	}
+}
+
+// SetLogStores names stores to ask before the main one while there is no peer. They answer twenty times as soon.
+func (p *Panel) SetLogStores(stores []*Witness) {
+	if p != nil {
+		p.logStores.Store(&stores)
 	}
 }
 
@@ -242,8 +252,16 @@ func (s *sitting) run(ctx context.Context) {
 	}
 }
 
+// firstAsked returns the witnesses that come before the main store.
+func (s *sitting) firstAsked() []*Witness {
+	if peers := *s.peers.Load(); len(peers) > 0 {
+		return peers
+	}
+	return *s.logStores.Load()
+}
+
 func (s *sitting) callRoll(ctx context.Context) {
-	for _, peer := range slices.Concat(*s.peers.Load(), *s.spares.Load()) {
+	for _, peer := range slices.Concat(s.firstAsked(), *s.spares.Load()) {
 		if peer.asking == 0 {
 			s.put(ctx, nil, peer)
 		}
@@ -255,7 +273,7 @@ func (s *sitting) proceed(ctx context.Context) time.Duration {
 	if left := witnessPatience - time.Since(s.asked); len(s.open) > 0 && left > 0 {
 		return left
 	}
-	w, peers := s.store, *s.peers.Load()
+	w, peers := s.store, s.firstAsked()
 	for _, peer := range peers {
 		left := witnessPatience - time.Since(peer.askedAt)
 		if peer.failed || slices.ContainsFunc(peers, peer.isFarSlowerThan) {
@@ -282,9 +300,13 @@ func (s *sitting) proceed(ctx context.Context) time.Duration {
 
 func (s *sitting) put(ctx context.Context, q *Question, w *Witness) {
 	w.asking, w.askedAt = w.asking+1, time.Now()
+	isLogStore := slices.Contains(*s.logStores.Load(), w)
 	s.workers.Go(func() {
 		asked := s.own.Now()
 		told, err := w.Read(ctx)
+		if err == nil && isLogStore && told.At == 0 {
+			err = errors.New("the reply has no date") // it could time nothing, and the main store may do better
+		}
 		a := answer{to: q, from: w, err: err}
 		if err == nil {
 			a.account = w.hear(testimony{asked, told.At, s.own.Now(), told.Resolution})
@@ -303,7 +325,7 @@ func (s *sitting) takeIn(a answer) {
 	if a.err == nil {
 		a.from.trip = max(a.last.heard.Sub(a.last.asked), a.from.trip*7/8)
 	}
-	if a.from != s.store { // whose dates may jump: Checked.Leaps sees to those
+	if a.from != s.store && a.last.resolution == 0 { // a store's dates may jump: Checked.Leaps sees to those
 		s.disproved = max(s.disproved, a.thawed)
 	}
 	switch {

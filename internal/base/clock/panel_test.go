@@ -62,6 +62,15 @@ func (c *court) newRemote(trip, resolution time.Duration) *remote {
 	return r
 }
 
+// useLogStore takes the peers away, and adds a quick store that was heard before any lease began.
+func (c *court) useLogStore() *remote {
+	r := c.newRemote(5*time.Millisecond, time.Second)
+	r.Overhear(c.own.Now()-2, clock.Told{At: clock.Instant(c.trueTime().Truncate(time.Second)), Resolution: time.Second}, c.own.Now()-1)
+	c.SetPeers(nil)
+	c.SetLogStores([]*clock.Witness{&r.Witness})
+	return r
+}
+
 func (c *court) trueTime() time.Duration { return time.Duration(int64(c.own.Now()) + c.missed.Load()) }
 func (c *court) freeze(d time.Duration)  { c.missed.Add(int64(d)) }
 
@@ -81,11 +90,14 @@ func (c *court) holds(began clock.Instant) bool {
 }
 
 var witnessFaults = map[string]func(*court){
-	"none":                 func(*court) {},
-	"one peer is silent":   func(c *court) { c.peers[0].silent.Store(true) },
-	"one peer is down":     func(c *court) { c.peers[0].broken.Store(true) },
-	"neither peer answers": func(c *court) { c.peers[0].silent.Store(!c.peers[1].broken.Swap(true)) },
-	"there is no peer":     func(c *court) { c.SetPeers(nil) },
+	"none":                      func(*court) {},
+	"one peer is silent":        func(c *court) { c.peers[0].silent.Store(true) },
+	"one peer is down":          func(c *court) { c.peers[0].broken.Store(true) },
+	"neither peer answers":      func(c *court) { c.peers[0].silent.Store(!c.peers[1].broken.Swap(true)) },
+	"there is only a log store": func(c *court) { c.useLogStore() },
+	"the log store is silent":   func(c *court) { c.useLogStore().silent.Store(true) },
+	"the log store has no date": func(c *court) { c.useLogStore().dateless.Store(true) },
+	"there is no peer":          func(c *court) { c.SetPeers(nil) },
 }
 
 func TestAFreezeEndsALeaseAndAFailedWitnessDoesNot(t *testing.T) {
@@ -105,6 +117,20 @@ func TestAFreezeEndsALeaseAndAFailedWitnessDoesNot(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALogStoreIsAskedOnlyWhileThereIsNoPeer(t *testing.T) {
+	inCourt(t, func(c *court) {
+		logStore := c.useLogStore()
+		if !c.holds(c.beginLease()) || c.store.questions.Load() > 0 {
+			c.Error("the log store has not done instead of the main store")
+		}
+		c.SetPeers([]*clock.Witness{&c.peers[0].Witness})
+		before := logStore.questions.Load()
+		if !c.holds(c.beginLease()) || logStore.questions.Load() > before {
+			c.Error("the peer has not done instead of the log store")
+		}
+	})
 }
 
 func TestSilenceConfirmsNothing(t *testing.T) {
