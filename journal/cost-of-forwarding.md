@@ -91,3 +91,27 @@ forwarding is still needed. A name that is unknown gets some node's address, sin
 - That allocation was the forwarder's cost. `Link.Run` fell from 6.8% to 4.4% of the profile, and the whole by no more than that.
 - That handing replies between goroutines was. It is 3% of the raw relay, and within the noise.
 - That the sampler ran too often. It runs twenty times a second, but a visit to a cold session takes up to a microsecond.
+
+## In three zones
+
+These are three runs each of `scripts/bench-main-job direct forwarded`, on an idle machine of 32 cores: the pipelined mix without images, at 2,500 commits and 2,500 reads a second. Each figure is for a commit and its read.
+The builds took turns. The host withheld at most 1% of the processors' time.
+
+| | CPU of all nodes, µs | bytes across zones | p99, ms |
+|---|---|---|---|
+| direct | 1,285, 1,181, 1,267 | 450 | 160, 167, 163 |
+| forwarded, before | 1,828, 1,774, 1,804 | 3,088, 3,069, 3,072 | 183, 181, 178 |
+| **a link's repeated fields go by number** | 1,797, 1,824, 1,845 | **1,556, 1,553, 1,563** | 186, 185, 183 |
+| and the trunk's writer does not yield first | 1,952, 1,873, 1,890 | 1,610 | 185, 173, 176 |
+| or [a sender writes its own frame](patches/trunk-inline-write.patch), and wakes nobody | 1,922, 1,813, 1,982 | 1,605 | 173, 177, 177 |
+| or three threads on the owner and one on each other node | 1,463, 1,343, 1,413 | 1,520 | 184, 183, 182 |
+| direct, with those threads | 987, 996, 960 | 445 | **231**, 175, **226** |
+
+**A forwarded commit costs 1.45 times a direct one, against a target of 1.3: missed.** The target for bytes was 1.5 KB for the commit alone.
+
+- **Repeated fields** halve the bytes, which at two cents a GB saves about $400 a month at 5,000 commits a second. They cost no CPU that shows. The numbers belong to one link, so no order among sessions matters.
+  The sender chooses them, so after a request that was refused unread it simply forgets them all.
+- **Waking the trunk's writer is not the cost.** A fifth of the forwarder's time is in Go's scheduler, and we guessed that this wake-up was much of it. Without it the batches are smaller, and that costs as much.
+- **Fewer threads save a quarter** on both paths, and so leave the ratio as it is. They were not taken, since the direct p99 rose by 60 ms in two runs of three, and the wait comes before the cost.
+- **A rest after each write** is still the one change that is known to help the ratio. A sale has six forwarded statements, so a rest of half a millisecond at each end would add up to 6 ms to a median that already misses its target.
+- **Images still pass through the owner.**
