@@ -37,7 +37,7 @@ func startFlood(t *testing.T, queueHotRows bool, settings string) *flood {
 	f.Process, err = startWith(t.Context(), t, cfg)
 	must(t, err)
 	must(t, exec(f.Process, "root", `create database shop; use shop; create table photos (name varchar(20) primary key, sold int);
-		insert into photos values ('Heron', 0); create table attempts (id bigint primary key); create user monitor; grant varve_monitor on *.* to monitor`))
+		insert into photos values ('Heron', 0); create table attempts (id bigint primary key)`))
 	pool, err := sql.Open("mysql", fmt.Sprintf("root@tcp(127.0.0.1:%d)/shop?%s", f.MySQLAddr.(*net.TCPAddr).Port, settings))
 	must(t, err)
 	var running sync.WaitGroup

@@ -148,6 +148,7 @@ func TestNoStaffPrivilegeReadsATenantsRows(t *testing.T) {
 func TestStaffAreNotShownTheKeyOfAFloodedRow(t *testing.T) {
 	t.Parallel()
 	f := startFlood(t, true, "")
+	hireStaff(t, f.Process)
 	c := logIn(t, f.Process, "monitor", "")
 	for route, read := range map[string]func() string{
 		"the page": func() string {

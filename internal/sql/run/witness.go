@@ -150,12 +150,18 @@ func (tx *txnManager) admitWrites(ctx context.Context) (context.Context, error) 
 	if locked { // so that locks which had lapsed by its arrival cost only this session, and not a reopening of the database
 		err = tx.awaitWitness(ctx, tx.arrival)
 	}
+	// A warrant that no witness can time would fail at any change of an account or a name, and stop the whole database. So such a commit asks first.
+	asksFirst := !tx.engine.catalog.CanBeTimed()
+	if err == nil && asksFirst {
+		err = tx.awaitWitness(ctx, panel.Arrival())
+	}
 	if err == nil {
 		err = tx.goAhead(ctx, panel.Arrival())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", base.ErrNotCommitted, err)
 	}
+	tx.unwitnessed.warrant.Witnessed = asksFirst
 	if err = tx.engine.catalog.Confirm(ctx, tx.main.database); err != nil {
 		return nil, err
 	} else if tx.process.Principal.Dropped() { // Confirm has brought the accounts up to date

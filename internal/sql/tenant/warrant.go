@@ -16,6 +16,9 @@ type Warrant struct {
 	read    clock.Instant // the copy was current at some moment after this
 	version system.Version
 	issued  clock.Instant
+
+	// Witnessed says that a witness has vouched for the copy since the work began. Any change that the copy lacks is then concurrent with the work.
+	Witnessed bool
 }
 
 // SyncWithWarrant is Sync for work that does not wait for a witness.
@@ -25,7 +28,7 @@ func (c *Catalog) SyncWithWarrant(ctx context.Context) (Warrant, error) {
 	if renewed := c.system.LastRead(); renewed != read && err == nil {
 		read, err = renewed, c.Sync(ctx)
 	}
-	return Warrant{c, read, c.Version(), c.system.Clock().Now()}, err
+	return Warrant{catalog: c, read: read, version: c.Version(), issued: c.system.Clock().Now()}, err
 }
 
 // CanBeTimed reports whether a witness that is asked now will find the copy young, unless something goes wrong.
@@ -40,7 +43,7 @@ func (c *Catalog) CanBeTimed() bool {
 func (w Warrant) Holds(ctx context.Context, q *clock.Question) (bool, error) {
 	if q.ShowsThawSince(w.issued) { // the work may also have gone by a time of day that the freeze had left behind
 		return false, nil
-	} else if w.read >= q.Horizon(system.MaxAge) {
+	} else if w.Witnessed || w.read >= q.Horizon(system.MaxAge) {
 		return true, nil
 	}
 	err := w.catalog.Sync(ctx)
