@@ -19,6 +19,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/certificate"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/tool/login"
 	"github.com/varvedb/varve/internal/tool/watched"
 )
 
@@ -56,11 +57,11 @@ func addTrustFlags(flags *pflag.FlagSet, trust *certificate.Trust) {
 	// Turn it on whenever the node has --tls-cert and is reached over a network.
 	// Journal: journal/bugs/certificates-went-unchecked.md.
 	flags.StringVar(&trust.AuthoritiesFile, "tls-ca", "", "PEM `file` of the authorities that sign the node's certificate, which it must then have; by default, this machine's")
-	// Gain: a node can be reached at an address that its certificate does not name. Not measured.
+	// Gain: a node can be reached at an address that its certificate does not name, and one that has none can be sent a salted password. Not measured.
 	// Off because an impostor would get the password.
-	// Turn it on only for a node on this machine.
+	// Turn it on only for a node on this machine, or on a network where nobody can pose as a node.
 	// Journal: journal/bugs/certificates-went-unchecked.md.
-	flags.BoolVar(&trust.SkipVerify, "tls-skip-verify", false, "accept any certificate; safe only for a node on this machine")
+	flags.BoolVar(&trust.SkipVerify, "tls-skip-verify", false, "accept any certificate or none, and send the password to whoever asks; safe only on a network that you trust")
 }
 
 // tlsConfig returns the settings for a connection to a node's address.
@@ -155,21 +156,26 @@ var stockSettings = map[string]string{
 
 // connect returns a pool whose sessions begin with some settings, which may be nil.
 func (o adminOptions) connect(settings map[string]string) (*sql.DB, error) {
-	cfg := mysql.NewConfig()
-	cfg.Params = settings
-	cfg.Net, cfg.Addr, cfg.Logger = "tcp", o.server, &mysql.NopLogger{}
-	cfg.User, cfg.Passwd = o.user, o.password()
-	cfg.MaxAllowedPacket = math.MaxInt32 // the server has its own limit
-	cfg.AllowFallbackToPlaintext = o.trust.AllowsPlaintext()
-	var err error
-	if cfg.TLS, err = tlsConfig(o.trust, o.server); err != nil {
+	cfg, err := o.config()
+	if err != nil {
 		return nil, err
 	}
-	connector, err := watched.Connector(cfg)
+	cfg.Params = settings
+	connector, err := login.Connector(cfg, o.trust)
 	if err != nil {
 		return nil, err
 	}
 	return sql.OpenDB(connector), nil
+}
+
+func (o adminOptions) config() (_ *mysql.Config, err error) {
+	cfg := mysql.NewConfig()
+	cfg.Net, cfg.Addr, cfg.Logger = "tcp", o.server, &mysql.NopLogger{}
+	cfg.User, cfg.Passwd = o.user, o.password()
+	cfg.MaxAllowedPacket = math.MaxInt32 // the server has its own limit
+	cfg.AllowFallbackToPlaintext = o.trust.AllowsPlaintext()
+	cfg.TLS, err = tlsConfig(o.trust, o.server)
+	return cfg, err
 }
 
 // password never sends root's in another account's name.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -13,8 +12,10 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/spf13/cobra"
 
+	"github.com/varvedb/varve/internal/base/certificate"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/tool/login"
 )
 
 const (
@@ -79,6 +80,8 @@ func classify(err error) failure {
 		return failure{errors.New("interrupted"), exitInterrupted, ""}
 	case errors.Is(err, objstore.ErrRejected):
 		return failure{err, exitDenied, askDoctor}
+	case errors.Is(err, login.ErrWithheld):
+		return failure{err, exitDenied, "No password was sent. Give the node --tls-cert and this command --tls-ca or, on a network that you trust, give --tls-skip-verify."}
 	case isUntrusted(err):
 		return failure{err, exitDenied, "No password was sent. Give the authority that signed the certificate with --tls-ca, or ?tls-ca=FILE for a source, and use an address that the certificate names."}
 	case errors.Is(err, mysql.ErrInvalidConn):
@@ -95,8 +98,7 @@ func classify(err error) failure {
 
 // isUntrusted reports whether a server has failed to prove who it is.
 func isUntrusted(err error) bool {
-	_, refused := errors.AsType[*tls.CertificateVerificationError](err)
-	return refused || errors.Is(err, mysql.ErrNoTLS)
+	return certificate.IsRefusal(err) || errors.Is(err, mysql.ErrNoTLS) || errors.Is(err, login.ErrWithheld)
 }
 
 // classifyAnswer goes by the codes of docs/errors.md.

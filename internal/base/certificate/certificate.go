@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -54,6 +55,12 @@ func (t Trust) Config(host string) (_ *tls.Config, err error) {
 		config.RootCAs, err = LoadAuthorities(t.AuthoritiesFile)
 	}
 	return config, err
+}
+
+// IsRefusal reports whether a connection has failed because its server's certificate was refused.
+func IsRefusal(err error) bool {
+	_, refused := errors.AsType[*tls.CertificateVerificationError](err)
+	return refused
 }
 
 func verifyUnlessPlaceholder(chain []*x509.Certificate, host string) error {
