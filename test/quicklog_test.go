@@ -192,3 +192,35 @@ func TestAStoreThatIsBeingServedCannotBeAdopted(t *testing.T) {
 	s.Stop()
 	s.varve(0, "may now serve", "adopt", "--store", s.rig.StoreURL)
 }
+
+func TestUpgradeComesBeforeLogStores(t *testing.T) {
+	t.Parallel()
+	logs := t.TempDir()
+	list := fmt.Sprintf("file://%[1]s/a,file://%[1]s/b,file://%[1]s/c", logs)
+	rig, node := serveBucket(t, filepath.Join(unzipped(t, "testdata/releases/0a20bc70.zip"), "store"), thisBuild, "--log-stores", list)
+	s := site{t: t, rig: rig, Node: node}
+	s.varve(0, "WARNING.*--log-stores is not in use yet.*varve upgrade", "status")
+	s.varve(1, "varve upgrade", "log-stores", list)
+	if markers, _ := filepath.Glob(filepath.Join(logs, "*", "*")); len(markers) > 0 {
+		t.Errorf("before the upgrade, the node wrote %q", markers)
+	}
+	s.varve(0, "", "upgrade", "--yes")
+	eventually(t, "the node has taken on the stores of its flag", func() bool {
+		out, _ := rig.Command("admin", "log-stores", "--server", node.MySQL).Output()
+		return strings.Count(string(out), "ok ") == 3
+	})
+}
+
+func TestOneLogStoreThatSpansZonesIsEnough(t *testing.T) {
+	t.Parallel()
+	s := &quickSite{site: site{t: t, rig: clustertest.Start(t, "--latency", "1ms"), Node: &localcluster.Node{}}}
+	store, err := s.rig.StartLogStore(t.Context(), 1)
+	must(t, err)
+	s.varve(1, "log--zone1.* is unfit .* in one zone, zone1", "serve", "--store", s.rig.StoreURL, "--log-stores", store.URL)
+	s.varve(1, "in one zone.*only be one of three --log-stores", "serve", "--store", store.URL, "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0")
+	s.startNode("--log-stores", strings.Replace(store.URL, "log--zone1--x-s3", "regional", 1))
+	s.commit("CREATE DATABASE shop", "CREATE TABLE shop"+photoTable, addPhoto("shop", "a"))
+	s.dieAfter(renameA)
+	s.startNode()
+	s.expectTitles("shop.photo", "b")
+}

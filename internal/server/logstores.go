@@ -36,7 +36,7 @@ func (p *Process) openLogStores(ctx context.Context) error {
 	if err == nil {
 		err = p.logStores.CheckLayout(ctx, p.cfg.Bucket, p.cfg.LogStores)
 	}
-	if err != nil && !errors.Is(err, objstore.ErrNoCredentials) { // their issuer may only be down
+	if err != nil && !errors.Is(err, logstore.ErrUnreachable) { // the cluster may be doing without that store
 		return fmt.Errorf("--log-stores: %w", err)
 	}
 	return nil

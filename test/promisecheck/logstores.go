@@ -149,12 +149,16 @@ func (f nemesis) strikeLogStores(kind string, n *node, e *Entry) {
 			f.revive(n)
 		}
 	case "forget-seals": // the successor seals two stores, of which one is then emptied, so that two take the old owner's segments
+		sealed := used[(at+2)%3]
 		n.signal(syscall.SIGSTOP)
 		other.set(`{"outage": "refuse"}`)
 		f.wait(6, 12)
-		other.set(`{"outage": ""}`)
 		marked = one.empty()
+		other.set(`{"outage": ""}`)
+		sealed.set(`{"client-outages": {"` + n.name + `": "black-hole"}}`)
 		n.signal(syscall.SIGCONT)
+		f.wait(1, 2)
+		sealed.set(`{"client-outages": {"` + n.name + `": null}}`)
 	case "lose-log-store", "lose-zone":
 		fresh := f.startLogStore()
 		logStores.Lock()

@@ -182,7 +182,7 @@ func (k *Keeper) setRemark(remark string) {
 
 // checkFinalised fails while a node of an older build could still be asked to open a database.
 func (k *Keeper) checkFinalised() error {
-	return k.cfg.System.Last().ClusterVersion().Require(version.Release050, "log stores")
+	return k.cfg.System.Last().ClusterVersion().Require(version.Release050, "a quick log")
 }
 
 func sameStores(a, b []string) bool {

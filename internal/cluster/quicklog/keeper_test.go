@@ -172,6 +172,19 @@ func TestAStoreThatOnlyTakesNoWritesIsReported(t *testing.T) {
 	})
 }
 
+func TestAStoreThatStopsBeingAtomicIsWrittenToNoMore(t *testing.T) {
+	inCluster(t, func(t *testing.T, cl *cluster) {
+		n := cl.start(abc...)
+		cl.stores.Stores[0].SetFaults(simstore.Faults{IgnoreConditions: true})
+		must(t, n.pool.Client(a).CreateOnce(t.Context(), "slot/1", nil))
+		time.Sleep(2 * time.Minute)
+		n.expect(t, abc, "two creates of one name")
+		if err := n.pool.Client(a).CreateOnce(t.Context(), "slot/2", nil); !errors.Is(err, objstore.ErrNotAtomic) {
+			t.Errorf("a later create gave %v", err)
+		}
+	})
+}
+
 func TestEmptiedStoresAreGivenNewMarkers(t *testing.T) {
 	inCluster(t, func(t *testing.T, cl *cluster) {
 		first, second := cl.start(abc...), cl.start()

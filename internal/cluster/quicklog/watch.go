@@ -58,6 +58,7 @@ func (k *Keeper) watch(recorded system.LogStores, set logstore.Set) {
 		ctx, stop := context.WithCancel(k.ctx)
 		watches[i] = &watch{store: k.cfg.Pool.Store(ref), stop: stop}
 		k.running.Go(func() { k.keepReading(ctx, watches[i]) })
+		k.running.Go(func() { watches[i].store.Client.WatchAtomicity(ctx) }) // which stops its creates, as if it were dead
 	}
 	for _, w := range k.watches {
 		if !slices.Contains(watches, w) {
@@ -116,6 +117,8 @@ func (w *watch) isGone() bool { return !w.goneAt.IsZero() }
 // failure says what is wrong with the store, or returns "".
 func (w *watch) failure() string {
 	switch outage := w.store.Client.Outage(); {
+	case w.store.Client.NotAtomic():
+		return fmt.Sprintf("log store %s is failing: it has let two creates of one name win, so this node will write to it no more", w.store.URL)
 	case w.isGone():
 		return fmt.Sprintf("log store %s is failing: %v", w.store.URL, logstore.ErrMarkerGone)
 	case w.err != nil && time.Since(w.failedAt) >= failingAfter:

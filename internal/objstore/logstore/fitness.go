@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 // ErrUnfit marks a reason not to use some stores that will not pass by itself.
 var ErrUnfit = errors.New("unfit for a quick log")
 
-// ErrUnreachable marks a store that has not answered its tests in time.
+// ErrUnreachable marks a store that cannot be opened or tested just now.
 var ErrUnreachable = errors.New("cannot be reached")
 
 // settingsLimit bounds the reading of a store's settings. On S3 that goes to another endpoint, which a node may have no way to.
@@ -31,7 +32,8 @@ func (p *Pool) CheckLayout(ctx context.Context, main objstore.Bucket, urls []str
 	stores := make([]objstore.Bucket, len(urls))
 	for i, url := range urls {
 		store, err := p.Bucket(ctx, url)
-		if errors.Is(err, objstore.ErrNoCredentials) || ctx.Err() != nil {
+		_, onDisk := errors.AsType[*fs.PathError](err)
+		if onDisk || errors.Is(err, objstore.ErrNoCredentials) || ctx.Err() != nil {
 			return fmt.Errorf("log store %s %w: %w", url, ErrUnreachable, cmp.Or(err, ctx.Err()))
 		} else if err != nil {
 			return fmt.Errorf("log store %q is %w: %w", url, ErrUnfit, err)

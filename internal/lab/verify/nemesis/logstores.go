@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/lab/localcluster"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	store "github.com/varvedb/varve/internal/lab/simstore/service"
+	"github.com/varvedb/varve/internal/lab/verify/netcut"
 )
 
 // A quick log is promised to outlive the loss of any one log store. So a round has at most one of these faults,
@@ -73,16 +75,22 @@ func (b *blow) empty(s *localcluster.LogStore) {
 	b.settle = func() bool { return s.HasMarker() && b.Cluster.hasSoundLogStores(b.ctx) } // the nodes may have yet to notice
 }
 
-// forgetSeals is what the markers are for. A successor seals a paused owner's log in just two
-// stores, and one of those is emptied. The owner then wakes, and two stores take its segments.
+// forgetSeals is what the markers are for. A successor seals a paused owner's log in just two stores, and one of those is emptied.
+// The owner then wakes. Two stores take its segments, and for a moment it can reach neither the one that still has seals, nor its peers.
 func (b *blow) forgetSeals() {
-	b.pause()
-	unsealed := b.hitLogStore()
-	restore := b.cutOff(b.Cluster.logStores[unsealed], simstore.Refuse, b.Cluster.Nodes)
-	emptied := b.Cluster.logStores[(unsealed+1)%len(b.Cluster.logStores)]
+	n, stores := b.hit(), b.Cluster.logStores
+	n.signal((*localcluster.Process).Pause)
+	at := b.hitLogStore()
+	unsealed, emptied, sealed := stores[at], stores[(at+1)%len(stores)], stores[(at+2)%len(stores)]
+	restoreUnsealed := b.cutOff(unsealed, simstore.Refuse, slices.DeleteFunc(slices.Clone(b.Cluster.Nodes), func(other *Node) bool { return other == n }))
+	restoreSealed := b.cutOff(sealed, simstore.BlackHole, []*Node{n})
+	b.cut(netcut.HoldAll, &n.peers, &n.etcd)
 	b.undo(func() {
-		restore()
 		b.empty(emptied)
+		n.signal((*localcluster.Process).Resume)
+		clock.Sleep(b.ctx, time.Second)
+		restoreUnsealed()
+		restoreSealed()
 	})
 }
 
