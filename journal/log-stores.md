@@ -49,3 +49,8 @@ No real one was tried. The facts are from Amazon's API reference and from the so
 
 **One wait for the autocommit statements of a packet.** Replies can be held already, but each of those commits would have to return before it is durable, on the owner and through forwarding, and a lost one must stop those behind it.
 With log stores the twenty inserts wait for twenty quick segments instead.
+
+## That the checkers can see a missing marker
+
+`forget-seals` first only paused the owner and emptied a store. But the third store still had its seals, and its refusal would nearly always have stopped the waking owner first. So that store is now silent for the owner for a second.
+With a build that counted a store whose marker was gone, two rounds of it in `varve verify` then gave 89 lost commits. `promisecheck` has the same scene, but was not tried on that build.
