@@ -90,9 +90,8 @@ type Effects struct {
 	Disconnect bool
 }
 
-// Step returns the state that follows an event, and what must be done about it.
-func Step(s State, event Event) (State, Effects) {
-	var effects Effects
+// Step moves to the state that follows an event, and returns what must be done about it.
+func (s *State) Step(event Event) (effects Effects) {
 	switch e := event.(type) {
 	case SentEarly:
 		effects = s.sentEarly(e)
@@ -121,9 +120,9 @@ func Step(s State, event Event) (State, Effects) {
 	case RestSkipped:
 		s.noteSkipped(e)
 	case Reset:
-		s = State{IsBuiltIn: s.IsBuiltIn, setup: s.setup}
+		*s = State{IsBuiltIn: s.IsBuiltIn, setup: s.setup}
 	}
-	return s, effects
+	return effects
 }
 
 // Calm reports whether no guard is up, so that any command would be run.

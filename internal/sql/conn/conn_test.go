@@ -41,7 +41,7 @@ type client struct {
 }
 
 func (c *client) step(e Event) (effects Effects) {
-	c.State, effects = Step(c.State, e)
+	effects = c.Step(e)
 	c.closed = c.closed || effects.Disconnect
 	return effects
 }

@@ -16,7 +16,7 @@ import (
 
 // beginExecution starts one run of a request, outside any trigger or procedure, even if the last run panicked inside one.
 func (s *Local) beginExecution(req *Request, at phase, effects rerun.Effects) {
-	*s.run = execution{request: req, frame: frame{statement: req.Statement, phase: at, Effects: effects}}
+	*s.run = execution{request: req, number: req.number, frame: frame{statement: req.Statement, phase: at, Effects: effects}}
 	if at != enlisting && s.tx.main != nil {
 		s.run.rowsOf = s.tx.main.database
 	}

@@ -19,6 +19,7 @@ import (
 type execution struct {
 	frame
 	request   *Request
+	number    uint64 // the request's, or zero between requests
 	replaying bool
 	rowsOf    *storage.Database // the one database whose rows it has used, past or present, in any of its transactions
 	step      *parse.Statement  // the latest of a procedure's statements or expressions, or nil

@@ -37,11 +37,9 @@ func (g *guest) Decode(statement []byte) (*parse.Statement, error) {
 
 // Handle implements forward.Session.
 func (g *guest) Handle(message *forward.Request, stream func(*sqltypes.Result) error) (reply forward.Reply) {
-	req := &Request{
-		Input:  planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe},
-		Spared: message.Spared, MayHold: message.Held, Suspect: message.Suspect, OnReplica: message.OnReplica,
-		Progress: message.Progress, forwardedAt: message.Sent,
-	}
+	req := g.NewRequest(planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe})
+	req.Spared, req.MayHold, req.Suspect, req.OnReplica = message.Spared, message.Held, message.Suspect, message.OnReplica
+	req.Progress, req.forwardedAt = message.Progress, message.Sent
 	var result *Result
 	var err error
 	if state := message.State; state != nil {

@@ -42,6 +42,8 @@ type Local struct {
 	descriptions *descriptionHost
 	admin        *administrator
 
+	request  Request // see NewRequest
+	requests uint64  // counts them
 	timed    timedContext
 	out      output.Buffer    // of the client's running statement
 	guestOf  *forward.Inbound // nil unless its client is connected to another node: see guest.go
@@ -159,14 +161,16 @@ func (s *Local) check(ctx context.Context, req *Request) error {
 		return err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name and its account.
-	if st.Is(parse.Ends | parse.SetsConstants) {
+	if st.Is(parse.Ends) {
 		return nil
-	} else if err := s.allowForFreezes(ctx, req); err != nil {
-		return err
-	} else if err := s.syncAccount(ctx); err != nil {
-		return err
+	} else if !st.Is(parse.SetsConstants) {
+		if err := s.allowForFreezes(ctx, req); err != nil {
+			return err
+		} else if err := s.syncAccount(ctx); err != nil {
+			return err
+		}
 	}
-	req.time = s.engine.now() // which a witness may have put forward over a freeze
+	req.time = s.engine.now() // last, since a witness may have put it forward over a freeze
 	return nil
 }
 
@@ -178,6 +182,7 @@ func (s *Local) attempt(ctx context.Context, req *Request, stream Stream) (*Resu
 	if err := s.awaitTurn(ctx, req); err != nil {
 		return nil, err
 	}
+	s.tx.refetch()
 	start, err := s.beginStep()
 	if err == nil {
 		err = s.endStep(ctx, start, s.step(ctx, out))

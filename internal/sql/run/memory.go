@@ -86,7 +86,7 @@ func (s *Session) KeepFewerPrepared(bytes int64) {
 // FinishStatement gives back the memory of the last statement. Call it when its result has been sent.
 func (s *Local) FinishStatement() {
 	*s.run = idle // which has the statement's text, tree and arguments
-	s.out = output.Buffer{}
+	s.request, s.out = Request{}, output.Buffer{}
 	if s.timed.shared != nil {
 		s.timed.shared.ApplyOpts(sql.WithQuery(""))
 	}

@@ -3,6 +3,7 @@ package run
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/prefetch"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/account"
@@ -63,13 +64,17 @@ func (e *Engine) newLocal(client sql.Client, conn Conn, origin rpc.ID) *Local {
 	if conn.ID == 0 {
 		conn.ID = e.NewConnectionID()
 	}
+	if conn.Busy == nil {
+		conn.Busy = new(prefetch.List)
+	}
 	busy := new(busyParts)
 	s := &busy.Local
 	state := place(&busy.state, *sql.NewBaseSessionWithClientServer("", client, conn.ID))
 	s.conn, busy.host = conn, host{state, s}
-	s.core = core{engine: e, origin: origin, state: state, warnings: output.Warnings{Session: state}, admission: place(&busy.seat, *e.shares.NewSeat()), reads: &busy.reads, run: place(&busy.run, idle), dumpTool: dumpToolOf(conn)}
+	s.core = core{engine: e, busy: conn.Busy, origin: origin, state: state, warnings: output.Warnings{Session: state}, admission: place(&busy.seat, *e.shares.NewSeat()), reads: &busy.reads, run: place(&busy.run, idle), dumpTool: dumpToolOf(conn)}
 	e.addCore(s, client, busy)
 	s.addParts(busy)
+	conn.Busy.Add(busy, state.GetLastQueryInfo(), s.Principal(), s.process.Context(), s.tracker.Tracker)
 	e.processes.Add(s.process)
 	e.killIfMisnumbered(s.process) // a client gets its ID before it logs in
 	return s

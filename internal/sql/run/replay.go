@@ -72,7 +72,7 @@ func (r *retrier) record(req *Request, out *output.Buffer, err error) {
 	if log.requests == nil {
 		log.requests = make([]*Request, 0, usualStatements)
 	}
-	log.requests = append(log.requests, req)
+	log.requests = append(log.requests, req.clone())
 	log.locked = log.locked || r.tx.main != nil && r.tx.main.AskedForLocks()
 }
 

@@ -37,6 +37,15 @@ type positions struct {
 
 type draw struct{ counter, value uint64 }
 
+// clone returns a copy that outlasts the next NewRequest.
+func (r *Request) clone() *Request {
+	kept := *r
+	if len(r.positions) == 1 {
+		kept.positions = append(kept.onePosition[:0], r.positions[0])
+	}
+	return &kept
+}
+
 // bytes estimates the memory that keeping r takes. A syntax tree is several times its text.
 func (r *Request) bytes() int64 {
 	n := 512 + 4*len(r.Statement.Text) + 16*len(r.draws) + 8*len(r.times) + 24*len(r.positions)

@@ -4,18 +4,30 @@ import (
 	"context"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // A request may go to several Runners before one answers it. These methods bracket all those tries, on the client's node. They
 // also bracket the one try on a node that it has been forwarded to.
 
+// NewRequest returns the request for a command. It is good until FinishStatement or the next call, so the replay log keeps a copy.
+func (s *Local) NewRequest(in planner.Input) *Request {
+	req := &s.request
+	if in.Statement == nil || in.Statement.Is(parse.CommitsItself|parse.Executes) { // its work may outlast it
+		req = new(Request)
+	}
+	s.requests++
+	*req = Request{Input: in, number: s.requests}
+	return req
+}
+
 // BeginRequest shows a request in the process list, and clears what the last has left. It returns the context that KILL QUERY
 // ends. EndRequest must follow.
 func (s *Local) BeginRequest(req *Request) context.Context {
 	st := req.Statement
 	s.noteArrival(req)
-	req.time, req.commitBefore = s.engine.now(), s.tx.lastCommit
+	req.commitBefore = s.tx.lastCommit
 	ctx := s.process.BeginStatement(s.Named(st), s.state.GetCurrentDatabase())
 	if s.conn.Overtaken != nil && s.conn.Overtaken() {
 		s.Interrupt()

@@ -57,7 +57,7 @@ type Result = output.Result
 type Stream = func(*Result) error
 
 // Request is a statement with all that running it depends on, other than the database and the session's variables.
-// The client's end makes one for each command, and that same one goes to every Runner that is tried, and into the replay log.
+// The client's end has one for each command, and that same one goes to every Runner that is tried.
 type Request struct {
 	planner.Input
 
@@ -74,6 +74,7 @@ type Request struct {
 	// OpensNothing says that it is a CALL that has failed, and would have left no transaction open anyway.
 	OpensNothing bool
 
+	number       uint64        // tells it from the session's others
 	forwardedAt  clock.Instant // by the clock of the client's node, or zero
 	commitBefore base.Commit   // the session's last, when the request arrived
 	admitted     bool          // it has had a turn on this node

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/prefetch"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/bind"
@@ -53,6 +54,8 @@ type Conn struct {
 	Collation sql.CollationID
 	// Program and Library are what the client called itself and its connector as it logged in, if anything.
 	Program, Library string
+	// Busy, unless it is nil, lists the memory that each command uses. The session adds its own.
+	Busy *prefetch.List
 	// TLS is nil unless the connection is encrypted.
 	TLS *tls.ConnectionState
 }
@@ -68,6 +71,9 @@ type Session struct {
 	tx       *txnManager
 	parser   *planner.Parser
 	prepared *preparedStatements
+
+	counted        bool // against a database's limits
+	countedAgainst string
 }
 
 // host is the session as the packages below see it, through sql.Context. It answers the interfaces by which they call back.
@@ -79,7 +85,8 @@ type host struct {
 // core is what all of a session's parts share: who the client is, what it uses, and the request that is running.
 type core struct {
 	engine    *Engine
-	origin    rpc.ID // the node that its client is connected to, if that is another
+	busy      *prefetch.List // Conn.Busy, and never nil
+	origin    rpc.ID         // the node that its client is connected to, if that is another
 	state     *sql.BaseSession
 	process   *process.Process
 	access    *privilege.Checker
@@ -183,11 +190,16 @@ func (s *Session) NoteError(err error) {
 
 // countAgainst counts the session against a database's limits.
 func (s *Session) countAgainst(database string) error {
+	if s.counted && s.countedAgainst == database {
+		return nil
+	}
+	s.counted = false
 	folded := system.Fold(database)
 	s.memory.workFor(s.process.Client, folded)
 	if err := s.admission.Move(folded); err != nil {
 		return sqlerr.DatabaseBusy.New("Database '%s' has %v; close some, or try again later", database, err)
 	}
+	s.counted, s.countedAgainst = true, database
 	return nil
 }
 

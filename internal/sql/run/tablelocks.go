@@ -195,7 +195,7 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 	}
 	main.tableReleases = releases
 	switch first := main.uses.Len() == 1; {
-	case (main.begunBy == l.run.request || first) && l.tx.replayable():
+	case (main.begunBy == l.run.number || first) && l.tx.replayable():
 		return errUnlocked
 	case awaited.BeganBefore(main.Seq()), first:
 		return l.tx.seeLastHolder()

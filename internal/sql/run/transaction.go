@@ -34,11 +34,12 @@ type transaction struct {
 	// main is on the one database that the transaction belongs to: the first whose rows it used.
 	// The planner and information_schema may also read the schemas of other databases. They do
 	// that in auxiliary transactions, which end with the statement.
-	main       *dbTxn
-	auxiliary  []*dbTxn
-	pastReads  []*past.Reader // of what the statement reads AS OF a time
-	savepoints []*savepoint   // never changed in place, so that a statement can keep those that it began with
-	temporary  *temporary.Work
+	main         *dbTxn
+	auxiliary    []*dbTxn
+	oneAuxiliary [1]*dbTxn      // which auxiliary usually is
+	pastReads    []*past.Reader // of what the statement reads AS OF a time
+	savepoints   []*savepoint   // never changed in place, so that a statement can keep those that it began with
+	temporary    *temporary.Work
 
 	// schemas has the stamp of each schema that was read before there was a main transaction, by the
 	// database's folded name. It is never changed in place. See schemareads.go.
@@ -60,7 +61,7 @@ type dbTxn struct {
 	schemaChecked bool // against transaction.schemas, in this attempt
 
 	uses          tablelock.Uses
-	begunBy       *Request
+	begunBy       uint64 // the number of a request
 	tableReleases uint64 // how many LOCK TABLES had ended before its snapshot was taken
 	keepsSnapshot bool   // the client asked for it, WITH CONSISTENT SNAPSHOT
 }
@@ -92,7 +93,7 @@ func (tx *transaction) endAuxiliary() {
 	for _, aux := range tx.auxiliary {
 		aux.Abort()
 	}
-	tx.auxiliary = nil
+	tx.auxiliary, tx.oneAuxiliary[0] = nil, nil
 	tx.endPastReads(0)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/prefetch"
 	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
@@ -110,6 +111,9 @@ func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 				return nil, err
 			}
 		}
+		if tx.auxiliary == nil {
+			tx.auxiliary = tx.oneAuxiliary[:0]
+		}
 		i = len(tx.auxiliary)
 		tx.auxiliary = append(tx.auxiliary, tx.beginOn(d))
 	}
@@ -165,7 +169,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 
 		ImplicitLockBytes: tx.engine.workMemory.Bytes() / implicitLocksInWorkBytes,
 	})
-	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.request, keepsSnapshot: !tx.asked.At.IsZero() && tx.mode().OnSnapshot(), tableReleases: d.TableLocks.Releases()}
+	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), begunBy: tx.run.number, keepsSnapshot: !tx.asked.At.IsZero() && tx.mode().OnSnapshot(), tableReleases: d.TableLocks.Releases()}
 }
 
 func (tx *txnManager) onlyReads() bool {
@@ -263,6 +267,7 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 		err = tx.main.ConfirmReads(ctx)
 	} else {
 		commit, err = tx.main.Commit(ctx)
+		tx.refetch()
 	}
 	tx.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
@@ -273,6 +278,16 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 		return tx.commitTemporary(pending != nil)
 	}
 	return err
+}
+
+// refetch follows a wait that may have been long enough for the session to leave the processor's caches.
+func (tx *txnManager) refetch() {
+	tx.busy.Fetch()
+	prefetch.Stack()
+	if tx.main != nil {
+		prefetch.Object(tx.main)
+		prefetch.Object(tx.main.Txn)
+	}
 }
 
 // abort ends the transaction at once. It is harmless if that has ended.

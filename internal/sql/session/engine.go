@@ -35,5 +35,6 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 	s := &Session{Session: &local.Session, local: local}
 	s.router = router{local: local, remote: remote{local: local}, parked: remote{local: local}, pin: &s.pin}
 	s.state.IsBuiltIn = local.IsBuiltIn
+	s.Conn().Busy.Add(s)
 	return s
 }

@@ -14,7 +14,7 @@ import (
 // tell passes an event to package conn, and carries out its effects on the session.
 func (s *Session) tell(event conn.Event) (effects conn.Effects) {
 	s.state.Mode = s.mode()
-	s.state, effects = conn.Step(s.state, event)
+	effects = s.state.Step(event)
 	if effects.Mark {
 		s.local.Mark(&s.held)
 	}

@@ -64,7 +64,8 @@ func (s *Session) Serve(order Order) (*Result, error) {
 func (s *Session) receive(c *command) {
 	inTransaction, _ := s.InTransaction()
 	effects := s.tell(conn.Received{Statement: c.Statement, Followed: c.Followed, InTransaction: inTransaction})
-	c.req = &run.Request{Input: planner.Input{Statement: c.Statement, Args: c.Args, Describe: c.describe}, Spared: effects.Spared}
+	c.req = s.local.NewRequest(planner.Input{Statement: c.Statement, Args: c.Args, Describe: c.describe})
+	c.req.Spared = effects.Spared
 	c.ctx = s.local.BeginRequest(c.req)
 	s.ranAsWrite = s.Named(c.Statement).Is(parse.Writes | parse.Calls)
 }

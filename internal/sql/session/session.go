@@ -58,7 +58,8 @@ func (s *Session) Reset() {
 
 // OutlastingReset returns a function that gives a new session this one's current database and roles, which a reset keeps in MySQL, and so what has failed to set them.
 func (s *Session) OutlastingReset() (carryOver func(*Session) error) {
-	state, _ := conn.Step(s.state, conn.Reset{})
+	state := s.state
+	state.Step(conn.Reset{})
 	carryState := s.local.OutlastingReset()
 	return func(next *Session) error {
 		next.state = state

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
@@ -38,7 +39,7 @@ func (st *preparedStatement) arguments(message []byte, ahead longData, encoding 
 	if d.failed {
 		return nil, errMalformedExecute
 	}
-	args := make([]sqltypes.Value, st.Params)
+	args := d.roomFor(st.Params)
 	for i := range args {
 		long, isLong := ahead.values[i]
 		switch {
@@ -55,6 +56,27 @@ func (st *preparedStatement) arguments(message []byte, ahead longData, encoding 
 		return nil, errMalformedExecute
 	}
 	return args, nil
+}
+
+// roomFor returns so many arguments. If they are few, the digits of the integers among them share their allocation.
+func (d *decoder) roomFor(count int) []sqltypes.Value {
+	const few = 2
+	if count > few {
+		d.digits = make([]byte, 0, 8*min(count, 32))
+		return make([]sqltypes.Value, count)
+	}
+	room := new(struct {
+		values [few]sqltypes.Value
+		digits [few * 8]byte
+	})
+	d.digits = room.digits[:0]
+	return room.values[:count]
+}
+
+// integer takes the decoder's digits with an integer appended, and leaves it the room behind that.
+func (d *decoder) integer(t querypb.Type, digits []byte) sqltypes.Value {
+	d.digits = digits[len(digits):]
+	return sqltypes.MakeTrusted(t, slices.Clip(digits))
 }
 
 // types uses room, if they fit. It returns nil if they are malformed.
@@ -77,10 +99,10 @@ func (d *decoder) types(room []querypb.Type, count int) []querypb.Type {
 
 func (d *decoder) value(sent querypb.Type, encoding variable.Encoding, messageBytes int) sqltypes.Value {
 	if width := integerBytes(sent); width > 0 && sqltypes.IsUnsigned(sent) && sent != sqltypes.Year {
-		return sqltypes.NewUint64(d.number(width))
+		return d.integer(sqltypes.Uint64, strconv.AppendUint(d.digits, d.number(width), 10))
 	} else if width > 0 {
 		spareBits := 64 - 8*width
-		return sqltypes.NewInt64(int64(d.number(width)) << spareBits >> spareBits)
+		return d.integer(sqltypes.Int64, strconv.AppendInt(d.digits, int64(d.number(width))<<spareBits>>spareBits, 10))
 	}
 	switch sent {
 	case sqltypes.Null:

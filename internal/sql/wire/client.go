@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/base/contain"
+	"github.com/varvedb/varve/internal/base/prefetch"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/session"
 )
@@ -143,6 +144,8 @@ func (c *client) startSession() *session.Session {
 	c.statements = statements{lastID: c.statements.lastID}
 	c.cursors.closeAll()
 	user := account.IdentityOf(c.account)
+	c.socket.busy = prefetch.List{}
+	c.socket.busy.Add(c, c.reservation)
 	s := c.server.cfg.Engine.NewSession(
 		sql.Client{User: user.User, Address: user.Host, Capabilities: c.capabilities},
 		session.Conn{
@@ -150,6 +153,7 @@ func (c *client) startSession() *session.Session {
 			Account:   user,
 			Address:   c.socket.RemoteAddr().String(),
 			Close:     func() { c.socket.Close() },
+			Busy:      &c.socket.busy,
 			Pipelines: c.pipelines,
 			Arrival:   c.socket.lastArrival,
 			ReadFile:  c.readFile,

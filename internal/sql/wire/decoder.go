@@ -9,6 +9,7 @@ import (
 type decoder struct {
 	rest   []byte
 	failed bool
+	digits []byte // empty, with room for those of the next integer argument
 }
 
 func (d *decoder) take(n uint64) (taken []byte) {

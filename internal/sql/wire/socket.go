@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/prefetch"
 )
 
 // socket is a client's connection, below any TLS.
@@ -24,11 +26,14 @@ type socket struct {
 	witnesses *clock.Panel
 	arrival   *clock.Question // of all that has been read, once the client has logged in
 
+	busy prefetch.List // what each command uses, here and in the session
+
 	reads, writes calls
 	readsAtWrite  uint64 // reads.count at the last write
 
 	raw     syscall.RawConn // nil if it has no descriptor
 	attempt attempt
+	reading reading
 	outbox  *outbox    // if it is not nil, the next write may go there
 	posted  sync.Mutex // held for as long as a reply is in the outbox
 
@@ -42,7 +47,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	} else if s.trusted {
 		s.reads.count.Add(1)
 		defer s.reads.count.Add(1)
-		n, err := s.Conn.Read(p)
+		n, err := s.read(p)
 		s.arrival = s.witnesses.Arrival()
 		return n, err
 	}
@@ -52,6 +57,52 @@ func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p[:min(len(p), s.allowance)])
 	s.allowance -= n
 	return n, err
+}
+
+// reading is the state of read.
+type reading struct {
+	into   []byte
+	count  int
+	err    error
+	waited bool
+	call   func(fd uintptr) bool // socket.tryRead, which is bound once
+}
+
+// read is Conn.Read, except that after a wait it has the connection's memory fetched while the kernel does its part.
+func (s *socket) read(p []byte) (int, error) {
+	if s.raw == nil {
+		return s.Conn.Read(p)
+	}
+	r := &s.reading
+	if r.call == nil {
+		r.call = s.tryRead
+	}
+	r.into, r.waited = p, false
+	err := s.raw.Read(r.call)
+	r.into = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case r.err != nil:
+		return 0, os.NewSyscallError("read", r.err)
+	case r.count == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return r.count, nil
+}
+
+// tryRead returns false if nothing has arrived.
+func (s *socket) tryRead(fd uintptr) (done bool) {
+	r := &s.reading
+	if r.waited {
+		s.busy.Fetch()
+		prefetch.Stack()
+	}
+	r.waited, r.err = true, syscall.EINTR
+	for r.err == syscall.EINTR {
+		r.count, r.err = syscall.Read(int(fd), r.into)
+	}
+	return r.err != syscall.EAGAIN
 }
 
 func (s *socket) lastArrival() *clock.Question { return s.arrival }

@@ -31,6 +31,8 @@ var (
 type statements struct {
 	byID      map[uint32]*preparedStatement
 	recent    [16]*preparedStatement // some of the same, direct-mapped by id. A search of the map misses the processor's cache thrice.
+	first     [6]preparedStatement   // where the first few are, so that they are fetched with the client
+	added     int
 	lastID    uint32
 	bytes     int64 // of memory
 	longBytes int   // of long data, which the reservation covers
@@ -60,7 +62,14 @@ func (all *statements) add(st *parse.Statement) *preparedStatement {
 	for all.lastID == 0 || all.byID[all.lastID] != nil { // the ids have wrapped round
 		all.lastID++
 	}
-	added := &preparedStatement{Statement: st, id: all.lastID}
+	var added *preparedStatement
+	if all.added < len(all.first) {
+		added = &all.first[all.added]
+	} else {
+		added = new(preparedStatement)
+	}
+	*added = preparedStatement{Statement: st, id: all.lastID}
+	all.added++
 	all.byID[added.id] = added
 	all.bytes += st.Bytes()
 	return added
@@ -199,6 +208,7 @@ func (c *client) closePrepared(arguments []byte) error {
 		delete(c.statements.byID, st.id)
 		*c.statements.placeOf(st.id) = nil
 		c.statements.bytes -= st.Bytes()
+		*st = preparedStatement{}
 		c.session.Load().KeepFewerPrepared(c.keptBytes())
 	}
 	return nil

@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package prefetch
+
+// The gain has been measured only on amd64.
+
+func lines(_, _ uintptr) {}
+
+func stack() {}
