@@ -116,6 +116,8 @@ func TestAReplyWaitsForJustTheCommitsThatItShows(t *testing.T) {
 		{count, "", "insert into child values (1, 1)", "ok 1", atOnce},
 		{count, count, "select n from t where id = 2", "[[0]]", atOnce},
 		{count, count, "select n from t where id = 1", "[[2]]", waits},
+		{count, count, "select 1 + 1", "[[2]]", atOnce},
+		{count, count, "select n from nowhere.t", "error 1049", waits}, // no plan has said that it uses no data
 		{count, "", "update t set n = 1 where id = 1", "ok 0", waits},
 		{count, "", "update t set n = 0 where id = 1", "ok 1", waits},
 		{count, "", "update t set n = n + 1 where id = 1 and n = 1", "ok 1", waits},

@@ -69,13 +69,13 @@ func TestPointStatementsAllocateLittle(t *testing.T) {
 		name, command string
 		most          float64 // with the transaction around it
 	}{
-		{"nothing", "\x0e", 6},
-		{"select", prepared("select title, sold from photos where id = ?"), 35},
-		{"select as text", "\x03select title, sold from photos where id = 1", 37},
-		{"update", prepared("update photos set sold = sold + 1 where id = ?"), 42},
-		{"insert", prepared("insert into licences values (?, 1)"), 33},
-		{"call", prepared("call sell(?, 1)"), 152},
-		{"call as text", "\x03call sell(1, 1)", 156},
+		{"nothing", "\x0e", 3},
+		{"select", prepared("select title, sold from photos where id = ?"), 26},
+		{"select as text", "\x03select title, sold from photos where id = 1", 29},
+		{"update", prepared("update photos set sold = sold + 1 where id = ?"), 29},
+		{"insert", prepared("insert into licences values (?, 1)"), 27},
+		{"call", prepared("call sell(?, 1)"), 146},
+		{"call as text", "\x03call sell(1, 1)", 146},
 	} {
 		command, least := []byte(packet(0, kind.command)), math.Inf(1)
 		for range 200 {
