@@ -297,6 +297,7 @@ func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 	// A row that takes one commit for each wait would lose a tenth of its turns to a lead. With LockedReads, most of its writers do not wait.
 	if !t.ended && seq > t.m.source.Visible() && t.scheduler.StoreWaitBegan(began) && !t.opts.LockedReads {
 		t.m.objectToLead(began)
+		t.m.db.Hurry(seq)
 	}
 	defer t.scheduler.StoreWaitEnded(began)
 	ctx, cancel := t.withStoreTimeout(ctx)

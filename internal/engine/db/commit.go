@@ -160,6 +160,9 @@ func (d *DB) Due(upTo base.Seq) base.Seq { return d.writer.Due(upTo) }
 // Expose makes an appended commit Due, whatever its date.
 func (d *DB) Expose(seq base.Seq) { d.writer.Expose(seq) }
 
+// Hurry has an appended commit sent sooner, if that is worth while, because a transaction is waiting for it under a lock.
+func (d *DB) Hurry(seq base.Seq) { d.writer.Hurry(seq) }
+
 // DateAhead has commits dated ahead for a period from now, or no longer if that is zero: see wal/dates.go.
 func (d *DB) DateAhead(period time.Duration) {
 	before := d.writer.Lead()

@@ -394,3 +394,60 @@ func TestASuccessorWaitsOutALeaseThatWasRenewedWhileItSealed(t *testing.T) {
 		w.wantKeys(d, "k", "late")
 	})
 }
+
+func TestALockedRowDoesNotWaitForThePaceOfOtherCommits(t *testing.T) {
+	// For each rate of other commits, the most segments a second. Under a light load the log may add to its 140 out of savings.
+	for others, mostSegments := range map[int]int64{30: 170, 300: 190, 2000: 147} {
+		inQuickWorld(t, func(w *quickWorld) {
+			node, d := w.open("a", db.Options{})
+			const seconds = 5
+			store := node.LogStores.Client(w.logs.Set[0].URL)
+			before, turns := store.Stats().Creates, 0
+			var row sync.WaitGroup
+			row.Go(func() {
+				for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); turns++ {
+					p, err := d.Prepare(w.Context(), set("row", ""))
+					w.must(err)
+					commit, err := d.Append(p)
+					w.must(err)
+					time.Sleep(200 * time.Microsecond) // for the next holder to read it
+					d.Hurry(commit.Seq)
+					w.must(d.WaitVisible(w.Context(), commit.Seq))
+					time.Sleep(800 * time.Microsecond) // and to write it
+				}
+			})
+			waits := w.waits(d, others*seconds, time.Second/time.Duration(others))
+			row.Wait()
+			sent := store.Stats().Creates - before
+			w.Logf("%d turns and %d segments a second", turns/seconds, sent/seconds)
+			if turns < 120*seconds || sent > mostSegments*seconds || waits[len(waits)*99/100] > 22*time.Millisecond {
+				t.Error("the row is too slow, or it takes too much from the budget or from the others")
+			}
+		})
+	}
+}
+
+// Giving up a segment is not modelled for quick logs. The text that stands for one is only a damaged copy there.
+func TestNoSegmentOfAQuickLogCanBeGivenUp(t *testing.T) {
+	inQuickWorld(t, func(w *quickWorld) {
+		node, d := w.open("a", db.Options{})
+		w.commit(d, set("k", ""))
+		node.crash()
+		time.Sleep(time.Second)
+		giveUp := func(store int) {
+			bucket := w.logs.Stores[store].Bucket("operator")
+			last := slices.Max(w.slots(store))
+			w.must(errors.Join(bucket.Delete(w.Context(), []string{last}), bucket.Create(w.Context(), last, []byte("given up"))))
+		}
+		giveUp(0)
+		giveUp(1)
+		w.cut("b", 2)
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		if _, err := db.Open(ctx, w.env("b"), w.id, db.Options{}); !errors.Is(err, wal.ErrLogStores) {
+			t.Fatalf("opening with no whole copy of the last segment: %v", err)
+		}
+		_, d = w.open("c", db.Options{})
+		w.wantKeys(d, "k")
+	})
+}

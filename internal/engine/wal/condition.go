@@ -56,6 +56,7 @@ func (w *Writer) clearLocked(entries int) {
 		w.stay.Load().route.wake()
 	}
 	w.cleared += entries
+	w.passOnHurryLocked()
 }
 
 // clearQueue runs until every entry in the queue is cleared, or the writer stops.

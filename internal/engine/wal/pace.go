@@ -123,19 +123,25 @@ func (p *pacer) nextSpare() clock.Instant {
 }
 
 // spend pays for a request that brings the given number of new commits.
-func (p *pacer) spend(now clock.Instant, commits int) { p.pay(now, commits, 1) }
+func (p *pacer) spend(now clock.Instant, commits int) {
+	p.pay(now, commits, 1)
+	p.settle()
+}
 
 // spendSpare is spend out of spare savings. It leaves the credit for a surge, or for retries.
 func (p *pacer) spendSpare(now clock.Instant, commits int) {
 	p.pay(now, commits, 1-p.spare.withdraw(1))
+	p.settle()
 }
+
+// settle makes up out of savings the credit that has been overdrawn.
+func (p *pacer) settle() { p.credit += p.savings.withdraw(max(-p.credit, 0)) }
 
 func (p *pacer) pay(now clock.Instant, commits int, segments float64) {
 	elapsed := now.Sub(p.at).Seconds()
 	p.credit += elapsed * p.rate()
 	cmp.Or(p.spare, p.savings).deposit(now, p.pace, max(p.credit-burstSegments, 0))
 	p.credit = min(p.credit, burstSegments) - segments
-	p.credit += p.savings.withdraw(max(-p.credit, 0))
 
 	p.perSecond = p.perSecond*math.Exp(-elapsed/loadHorizon.Seconds()) + float64(commits)/loadHorizon.Seconds()
 	p.perSend += (float64(commits) - p.perSend) / 8

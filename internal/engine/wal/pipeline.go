@@ -80,6 +80,8 @@ type pipeline struct {
 
 	commits, answered int           // how many have been added, and how many of those are durable
 	gatherUntil       clock.Instant // see gather
+	hurried           bool          // see hurryFrom
+	owingUntil        clock.Instant // see maySpendSavings
 
 	flights  []*flight
 	nextSlot base.Slot
@@ -147,7 +149,8 @@ func (p *pipeline) due(queued bool) clock.Instant {
 	if p.fenced || p.flyingBytes() >= p.flyingLimit() || p.windowFull() && p.newestIdle() == nil {
 		return never
 	}
-	at := max(min(p.pacer.next(p.idle()), p.raceFrom()), p.gatherUntil, p.spreadUntil())
+	at := max(min(p.pacer.next(p.maySpendSavings()), p.raceFrom()), p.gatherUntil)
+	at = max(min(at, p.hurryFrom()), p.spreadUntil())
 	if p.failures >= failuresBeforeBackoff {
 		if p.flyingBytes() >= maxFlyingBytesInOutage {
 			return never
@@ -219,6 +222,9 @@ func (p *pipeline) pay(now clock.Instant, raced bool) {
 	if raced {
 		p.racer.crowdedUntil = now.Add(time.Second)
 		p.pacer.spendSpare(now, p.unpaid)
+	} else if p.hurried && now < p.pacer.next(p.idle()) {
+		p.owingUntil = now.Add(hurryMemory)
+		p.pacer.pay(now, p.unpaid, 1) // which leaves the savings, or they would pay for both this segment and the one that it replaces
 	} else {
 		p.pacer.spend(now, p.unpaid)
 	}

@@ -51,6 +51,7 @@ type sender struct {
 	cancel  context.CancelFunc
 	wake    chan struct{} // tells run to look at the feed, the lease and fencing
 	fencing atomic.Bool
+	hurried atomic.Bool // until the next cut: see Writer.Hurry
 	stopped chan struct{}
 	inDoubt base.Seq // once stopped: the last record that may have landed
 
@@ -120,6 +121,7 @@ func (s *sender) run() {
 		timer.Stop()
 		due, now := s.poll(), s.clock.Now()
 		if due <= now {
+			s.hurried.Store(false)
 			s.feed.cut()
 			s.send(now)
 			due = s.poll()
@@ -157,6 +159,7 @@ func (s *sender) watchForStall(now clock.Instant) clock.Instant {
 func (s *sender) poll() clock.Instant {
 	s.pipe.pacer.setPace(*s.pace.Load())
 	s.pipe.pacer.savings = s.feed.payer()
+	s.pipe.hurried = s.hurried.Load()
 	s.pipe.renewFrom = s.lease.wantedFrom()
 	s.pipe.fenced = s.pipe.fenced || s.fencing.Load()
 	return s.pipe.due(s.feed.queued())

@@ -92,6 +92,7 @@ type Writer struct {
 	queue    []*Entry // appended, but not yet in a group
 	cleared  int      // how many of those, from the first, may be sent: see condition.go
 	clearing bool     // clearQueue is running, or has found a condition that does not hold
+	hurried  base.Seq // see Hurry
 	carried  []Group  // not yet durable
 	unmerged []Group  // durable, but not yet archived
 	lastLate base.Seq // the last record that took over LateLanding to become durable

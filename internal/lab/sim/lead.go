@@ -14,6 +14,7 @@ func (in *instance) varyLead(serving context.Context, d dice) {
 		if !sleep(serving, d.between(ms, oneOf(d, 300*ms, 3*time.Second))) {
 			return
 		}
+		in.db.Hurry(in.db.Last().Seq)
 		in.db.DateAhead(oneOf(d, 0, 100*ms, time.Hour, time.Hour))
 	}
 }
