@@ -301,15 +301,19 @@ func TestAFollowerUsesOnlyWhatNoSuccessorCanDrop(t *testing.T) {
 	}
 }
 
+func (w *quickWorld) copyObjects(to, from objstore.Bucket) {
+	entries, err := from.List(w.Context(), "", "", objstore.MaxBatch)
+	w.must(err)
+	for _, entry := range entries {
+		data, err := from.Get(w.Context(), entry.Name, objstore.Range{})
+		w.must(errors.Join(err, to.Create(w.Context(), entry.Name, data)))
+	}
+}
+
 // copy returns a world whose main store is an adopted copy of this one's, and can reach the same log stores.
 func (w *quickWorld) copy() *quickWorld {
 	c := &quickWorld{world: &world{T: w.T, id: w.id, objects: simstore.NewMemory()}, logs: w.logs, adoption: "copy"}
-	entries, err := w.objects.List(w.Context(), "", "", objstore.MaxBatch)
-	w.must(err)
-	for _, entry := range entries {
-		data, err := w.objects.Get(w.Context(), entry.Name, objstore.Range{})
-		w.must(errors.Join(err, c.objects.Create(w.Context(), entry.Name, data)))
-	}
+	w.copyObjects(c.objects, w.objects)
 	c.store = simstore.New(c.objects, 2)
 	w.Cleanup(c.store.Close)
 	c.store.SetFaults(simstore.Typical())
