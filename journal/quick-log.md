@@ -1,9 +1,9 @@
-# The quick log: a model before the code
+# The quick log: a model, and then the code
 
 **The problem.** Each commit waits about 100 ms for the store. Stores that answer in 5 ms exist, but each is in one zone. So the plan is to put only the log's slots and seals there, in three **log stores**, and to win each slot in two.
 Manifests, archives, packs and blobs stay in the **main store**. One log store may be slow, cut off or destroyed, or may come back empty. Today's log rests on a seal that stays for ever, and an emptied store has forgotten its seals.
 
-**Nothing here is built yet.** This page records what [the model](../model/quick/README.md) showed, so that the code can follow it.
+This page records what [the model](../model/quick/README.md) showed, and then [how it was built](#how-it-was-built). The code follows the protocol below, except where that section says.
 
 ## What came out
 
@@ -151,29 +151,73 @@ These larger searches were run once, before `SHARED` was added, which changes no
 | 3 | 2 | 1 | 1 | 0 | BENCH | FOLLOWER | 5.5 | 87 |
 
 Spin 6.5.2 cannot take a conditional expression as an argument of an `inline`. It reports a syntax error at best, and once it ran for six minutes, until it was killed. The model passes such values in the scratch variable `i`.
-[The README](../model/quick/README.md#what-is-not-modelled) lists what the model leaves out. The gaps that matter most are a move from one set of log stores to another, which replacing a store needs, and giving up a tail. Extend the model before building either.
+[The README](../model/quick/README.md#what-is-not-modelled) lists what the model leaves out. The gap that matters most is giving up a tail, which the code therefore refuses.
 
-## What must change in the code, in order
+## How it was built
 
-Paths are under `internal`. Steps 1 to 3 can be built side by side, and so can 4 to 7 once those are in. No epoch may name log stores until step 9, and that needs a new cluster version.
+### A quick log is a shared log
 
-1. **The stores** (`objstore`, `objstore/s3`, the simulated store). The marker's create is `TryCreate`, but a 412 must be a failure even with our own bytes, and the HTTP transport must not send it twice. Its read is one fresh request.
-   Support directory buckets. `listSlots` and `Sweep` page by "after this name", which those lack. Let the simulated store be emptied, and list in any order.
-2. **The manifest** (`engine/wal/log.go`, `engine/manifest`, `engine/layout`, `engine/sharedlog/manifest.go`). An `Epoch` gains its stores, markers and ID, and `layout.Slot` the ID.
-   The zero `Stay` means "the database's own log" today, and `Manifest.Find`, `retireLogs` and `trimLoop` assume that an epoch has one such entry. It will have two. `manifest/invariants.go` should check that stores, markers and ID never change,
-   and that a quick stay is ended only with its records archived. An epoch also needs to say under which adoption of the store it was claimed (`cluster/address`), so that a copy knows what it has inherited.
-3. **The proof** (a new file in `engine/wal`, without I/O). It takes in "store X holds the segment", "a read of X's marker was sent" and "it succeeded", and says when the slot is won. The sender and `Follow` both use it. `CERTAIN` in `owner.pml` is its specification.
-4. **The sender** (`wal/sender.go`, `wal/pipeline.go`). A flight has a try in each store, and `outcomeWon` comes from the proof. A try to a dead store must not keep a flight "flying", or count against `maxFlyingBytes`, or start the backoff.
-   `flight.lost` is never set, so `mayHaveLanded` is all that was sent. To say "not committed" of a record that was sent, `wal/stay.go` (`run`) must read the first manifest in which every stay has ended. Later ones mix in the successor's commits.
-   "Unknown" is always allowed, so that can come last.
-5. **`Seal`** (`wal/sealer.go`, `wal/seal.go`, `wal/search.go`, `wal/witness.go`). The sealer keeps one *last*, and each slot's state for each store. `done` needs two stores whose markers were read after their windows were full.
-   One store's error must not end it. `Sealed` carries the last segment's bytes. `readSegment` in `wal/replay.go` asks all three stores, and a seal or a 404 in one is no longer corruption, since a won slot may be sealed in the third.
-6. **The takeover** (`engine/db/takeover.go`, and `end` in `engine/sharedlog/log.go`). Today `recordEnds` runs beside `readTail`, and also after an error. For a quick stay the order is: read the tail, store it in the main store, record the end.
-   That adds one slow write, inside the wait for the lease. A shared log must store the tail of all its members.
-7. **`Follow`** (`wal/follow.go`). `lastListedSegment` returns the highest segment that it can read, and `Follow` promises that this is final. That is no longer so. It must return the highest slot that has the proof, or else the base of the highest segment read.
-   The closing segment of a quiet log vouches for the last commit within half a second. The callers are `db/standby.go`, `db/peek.go` and `sharedlog/contents.go`.
-8. **`Trim` and `Sweep`** (`wal/trim.go`, `db/archiver.go`, `sharedlog/keeper.go`, `sharedlog/collector.go`, `gc/orphans.go`, `gc/dropped.go`). Run each against one store at a time, so that a read and its delete cannot be in different stores.
-   A dead store must not hold the others up. `Sweep` takes a list of IDs, so the manifest must keep an ended epoch's ID until it has been swept. Both refuse an inherited log.
-9. **The change to the main store** (`db/mover.go`, `wal/stay.go`, `wal/own.go`). This is `MoveToOwn` with another kind of stay. `stay.through` is already the last record that the old log may have been given.
-10. **The simulation** (`lab/sim/watcher.go`, `lab/sim/logwatcher.go`, `lab/sim/planted`). Plant one bug for each of the model's rules.
-11. **The other readers of the log** (`tool/check`, `engine/salvage`, `engine/backup`, `cluster/address/fork.go`), and then the flag, `doctor`, the status page and the pace. Giving up a tail (`wal/waiver.go`) is not modelled: refuse it on a quick log until it is.
+The plan gave each epoch in a database's manifest its stores, markers and a random ID. It had eleven steps, and most of them had to be done twice: for a database's own log, and for a shared log.
+
+| | stores in each epoch (not built) | every quick log is a shared log (built) |
+|---|---|---|
+| a random ID in each slot's name | a new field, and new names | the log's ID |
+| two stays in one epoch, for the change to the main store | `Find`, `retireLogs` and `trimLoop` all assume one own stay | as today |
+| replacing a store | a new kind of move, to be modelled | a change of logs |
+| sweeping by ID | the manifest must keep ended IDs | the index of shared logs |
+| saving the tail | an archive in the takeover, and another way for shared logs | one object, in one place |
+| a database's manifest | a new format | unchanged |
+| the first commits after an open | quick | in the main store, for about half a second |
+| a takeover | | three more trips to the main store before the seals, as for any shared log |
+| chained uploads of a load | as today | not used; payloads up to 768 KiB are carried instead |
+
+I chose the second. A database that does not share gets a shared log with one member. The sender, the sealer and the readers are written for a set of stores, and a log in the main store is one store with no marker.
+
+### Where the code differs from the protocol above
+
+- **Three replies count without a read only while the lease is running.** So an owner that wakes to three emptied stores commits nothing. The first commit after an idle spell takes one more trip.
+- Each segment has its own reads of the markers. Sharing them would save at most $20 a month, and would need a queue for each store.
+- The search for the end starts from a slot that is proved to be won, or from a base, so it has no bytes to keep. Only sealing takes up a segment that may be the only copy.
+- A successor gives the third store 100 ms, inside its wait for the lease. That seals it too, as a rule, and may show a segment that a partly emptied store has lost.
+- A record that was sent is never reported as not committed. Its outcome is unknown.
+- A copy waits until two of the original's stores answer. At first I meant it to do without them after a while. But a store that is *moved* after a crash, to nodes that lack the log stores' credentials, would then lose commits silently.
+  `varve recover` needs no log store.
+
+### The pace
+
+The default budget of 100 requests a second buys 140 segments, for $1,252 a month. A quick log may spend all of it at any load. With the main store's base rate of 8 a second, one connection would have slowed to that after a few minutes, when its savings ran out.
+A shared log in the main store lets each member spend savings of its own. With a base rate of 140 that would multiply the bill by the number of members, so a quick log has one account.
+
+The gap between segments is then 7.1 ms, and a turn of a locked row is 7.4. So beside other commits the row's commit usually just missed a segment. I had not expected that: the estimates above have the row alone.
+Now a reader that waits under a lock has the segment sent at once, on credit (`wal/hurry.go`). In virtual time, with 1 ms of work in each turn:
+
+| other commits a second | turns a second, before | after | segments a second, before | after | the others' p99, before | after |
+|---|---|---|---|---|---|---|
+| 30 | 113 | 133 | 146 | 157 | 14.2 ms | 14.1 |
+| 300 | 77 | 131 | 155 | 177 | 15.3 | 16.4 |
+| 2,000 | 94 | 132 | 140 | 144 | 16.0 | 17.0 |
+
+What is over 140 comes from savings. My first version sent 263 a second beside 300 other commits: after each win the log was idle, so savings paid for the others' segment just before the hurried one. They now wait for it.
+
+### What else adds milliseconds
+
+- **The witness of a lone node** was the main store. One connection's commit took 300 ms, of which the log was 6. With no peer, a node now asks its log stores first, and the commit takes 23 ms.
+  A peer answers in a fraction of a millisecond, and the question is asked beside the statement, so I left that.
+- **The lead** is the 40th percentile of the waits plus 2 ms, which is under the p99, and a locked row ends it. I left it, and did not measure it apart.
+- **The closing segment** delays nothing, since a log that is waiting only for that counts as idle.
+
+With real processes I had four cores of a machine whose load average was 60, for three nodes, four simulated stores and the client. One connection's median was then 9.7 and 11.0 ms in two runs.
+The main job as a `CALL`, at 1,000 a second, had a p99 of 30.5 ms, and one locked row took 95 sales a second before the change above. **Those miss the targets**, and do not show how much of the excess is the machine's.
+
+### Testing
+
+The simulation's watcher remembers what each log store has ever held, and whether its marker was there then. So it reports a false win or a false end when that happens, and not only if a commit is then lost.
+Most planted bugs are caught within five seeds. The simulation found no fault in the protocol's code. It did show that its own rule against stray parts was too strict: a replaced writer's segment can land beyond the end, in the store that was never sealed.
+
+Two planted bugs taught me something about tests. One that never changes to the main store made its test run for ever, since virtual time has no end. A sealer that trusts a 404 was not caught in a minute of seeds,
+because the store's client has already read the slot by then, so that rule is the client's.
+
+### Left undone
+
+- While two stores of an open log are lost for good, the collector cannot end that log, and each of its passes reports an error.
+- `BENCH` would keep a locked row at full speed while a store is dead.
