@@ -45,6 +45,15 @@ func (f *Frozen) Scan(ctx context.Context, span kv.Span, dir kv.Direction, acces
 	}
 }
 
+// ScanAll is Scan for a caller that will go on to the end, unless it fails. So the scan may read and lock ahead of it, and one step takes a whole batch.
+func (f *Frozen) ScanAll(ctx context.Context, span kv.Span, dir kv.Direction, access Access) kv.Iterator {
+	it := f.Scan(ctx, span, dir, access)
+	if s, ok := it.(*scan); ok {
+		s.exhaustive = access.Mode == Plain || !access.Explicit
+	}
+	return it
+}
+
 // scan moves in steps. A step is the next key and the gap before it, or the last
 // gap: recording gaps is what prevents phantoms.
 //
@@ -74,8 +83,11 @@ type scan struct {
 	bounds    []byte // room for the bounds of further steps
 
 	batch        []kv.Write  // keys that the source has handed over
-	taken, pulls int         // of the batch, and from the source
+	taken, pulls int         // of the batch, and from the source since it was opened
 	few          [4]kv.Write // the batch of a short scan
+
+	exhaustive bool // see ScanAll
+	stepped    bool // the last step has taken all of the batch
 
 	// These are for SkipLocked.
 	claimed bool      // it has locked a key
@@ -84,7 +96,7 @@ type scan struct {
 }
 
 func (s *scan) Next() bool {
-	if s.taken < len(s.batch) && s.t.opts.ReadOnly && !s.mustCheckVisible() {
+	if s.taken < len(s.batch) && (s.stepped || s.t.opts.ReadOnly && !s.mustCheckVisible()) {
 		return s.pull()
 	}
 	for !s.done {
@@ -122,7 +134,10 @@ func (s *scan) step() (bool, error) {
 		return false, err
 	}
 	step, rest := s.rest, nothing
-	if found {
+	s.stepped = found && s.stepsOverBatch()
+	if s.stepped {
+		step, rest = s.split(s.batch[len(s.batch)-1].Key)
+	} else if found {
 		step, rest = s.split(s.key)
 	}
 	claim := s.claim
@@ -144,10 +159,17 @@ func (s *scan) step() (bool, error) {
 	return found, nil
 }
 
-// pull moves to the source's next key. A scan takes keys from its source in batches, but still
-// steps over them one at a time, so it locks and records no more than it would otherwise.
+// stepsOverBatch reports whether the step to the current key is to take the rest of the batch too. A scan begins key by
+// key, so that a short one takes its locks in the order of its work. It does so again whenever it has had to look again.
+func (s *scan) stepsOverBatch() bool {
+	return s.exhaustive && s.taken < len(s.batch) && s.pulls >= shortBatches
+}
+
+// A scan's first batches are short.
+const shortBatches, batchKeys = 8, 64
+
+// pull moves to the source's next key, which it takes in batches.
 func (s *scan) pull() (found bool) {
-	const shortBatches, batchKeys = 8, 64
 	if s.taken < len(s.batch) {
 		s.key, s.value = s.batch[s.taken].Key, s.batch[s.taken].Value
 		s.taken++
@@ -158,10 +180,9 @@ func (s *scan) pull() (found bool) {
 	}
 	s.key, s.value = s.source.Key(), s.source.Value()
 	s.pulls++
-	switch s.pulls {
-	case 1:
+	if s.batch == nil {
 		s.batch = s.few[:0]
-	case shortBatches:
+	} else if s.pulls == shortBatches && cap(s.batch) < batchKeys {
 		s.batch = make([]kv.Write, 0, batchKeys)
 	}
 	s.batch, s.taken = kv.Following(s.source, s.batch[:0], nil), 0
@@ -312,7 +333,7 @@ func (s *scan) closeSource() {
 	s.watch.close()
 	s.t.scans = slices.DeleteFunc(s.t.scans, func(other *scan) bool { return other == s })
 	s.t.retire(s.snap)
-	s.source, s.snap, s.watch, s.batch = nil, nil, nil, s.batch[:0]
+	s.source, s.snap, s.watch, s.batch, s.pulls = nil, nil, nil, s.batch[:0], 0
 }
 
 func (s *scan) fail(err error) {

@@ -62,9 +62,9 @@ func (c *compiler) build(n plan.Node, above, below plan.ColumnSet) operator {
 	switch n := n.(type) {
 	case *plan.Scan:
 		if c.filter != nil && c.filter.Input == n {
-			return scan(n, c.filter)
+			return c.scan(n, c.filter)
 		}
-		return scan(n, nil)
+		return c.scan(n, nil)
 	case *plan.Values:
 		return values(n)
 	case *plan.JSONTable:
@@ -107,7 +107,7 @@ func (c *compiler) compileFilter(n *plan.Filter, below plan.ColumnSet) operator 
 	if scan, ok := n.Input.(*plan.Scan); ok && c.options.Measured == nil && c.largeColumns(n.Exprs(), scan) == nil {
 		if table, ok := scan.Table.(plan.Preparer); ok {
 			c.compileSubqueries(scan)
-			return sifted(table, scan, c.testOf(n))
+			return c.sifted(table, scan, c.testOf(n))
 		}
 	}
 	c.filter = n

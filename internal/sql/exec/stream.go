@@ -16,9 +16,9 @@ import (
 // This file has the operators that keep no rows.
 
 // scan is also given the Filter directly above it, or nil.
-func scan(n *plan.Scan, above *plan.Filter) operator {
+func (c *compiler) scan(n *plan.Scan, above *plan.Filter) operator {
 	if table, ok := n.Table.(plan.Preparer); ok {
-		return sifted(table, n, test{})
+		return c.sifted(table, n, test{})
 	}
 	read := func(env *expr.Env, yield func() error) error { return n.Table.Read(env, n, yield) }
 	if table, ok := n.Table.(plan.Screener); ok && above != nil {
@@ -35,14 +35,15 @@ func scan(n *plan.Scan, above *plan.Filter) operator {
 }
 
 // sifted is a scan together with the filter above it, which the table applies before it has decoded the whole row.
-func sifted(table plan.Preparer, n *plan.Scan, t test) operator {
-	read := table.Prepare(n, plan.Sieve{Reads: readsOf(t.conditions), Passes: func(env *expr.Env) (bool, error) {
+func (c *compiler) sifted(table plan.Preparer, n *plan.Scan, t test) operator {
+	passes := func(env *expr.Env) (bool, error) {
 		x := env.Executor.(*execution)
 		if err := x.examine(); err != nil {
 			return false, err
 		}
 		return t.passes(x)
-	}})
+	}
+	read := table.Prepare(n, plan.Sieve{Reads: readsOf(t.conditions), Passes: passes, Exhaustive: !c.limited && !c.repeated})
 	return func(x *execution, yield func() error) error { return read(x.Env, yield) }
 }
 

@@ -36,6 +36,8 @@ type Preparer interface {
 type Sieve struct {
 	Reads  ColumnSet
 	Passes func(env *expr.Env) (bool, error)
+	// Exhaustive says that only an error can end the scan early, so that it may read and lock ahead.
+	Exhaustive bool
 }
 
 // Screener is a Table that can spare itself work if it knows the conditions of the Filter directly above a scan.

@@ -26,6 +26,8 @@ type indexWalk struct {
 	access txn.Access
 	quorum *quorum // nil unless a row may have several entries in the spans
 
+	exhaustive bool // see plan.Sieve
+
 	rest  []indexSpan // in the order of reading, from the current one on
 	steps int
 
@@ -70,7 +72,12 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 	} else if w.Loose > 0 {
 		return w.readLoosely(s, visit)
 	}
-	it := w.view.Scan(w.ctx, s.Span, w.direction(), access)
+	var it kv.Iterator
+	if w.exhaustive {
+		it = w.view.ScanAll(w.ctx, s.Span, w.direction(), access)
+	} else {
+		it = w.view.Scan(w.ctx, s.Span, w.direction(), access)
+	}
 	defer it.Close()
 	for it.Next() {
 		if err := w.step(found{it.Key(), it.Value()}, visit); err != nil {
