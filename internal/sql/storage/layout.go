@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/subject"
 	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // layout is one version of a table's description, made ready for use on every row.
@@ -43,6 +44,7 @@ type layout struct {
 
 	whole        *value.Decoder // every column
 	indexed      *value.Decoder // full rows, with only what the secondary indexes need
+	keyColumns   txn.Parts      // those of all its indexes
 	indexVirtual bool           // some index needs a virtual column
 
 }
@@ -114,7 +116,7 @@ func (l *layout) addDecoders() {
 	for i, c := range l.def.Columns {
 		indexed[i] = value.Skip
 		if slices.ContainsFunc(l.def.Indexes, func(ix catalog.Index) bool { return ix.Has(c.ID) }) {
-			indexed[i] = i
+			indexed[i], l.keyColumns = i, l.keyColumns|txn.Part(i)
 			l.indexVirtual = l.indexVirtual || c.Virtual
 		}
 	}

@@ -51,10 +51,10 @@ func (l *layout) prepare(ctx *sql.Context, r value.Row) (value.Row, error) {
 	return r, l.checkNulls(r, false)
 }
 
-// put writes r in place of old, if that exists. Its large values may stay in the blobs held.
+// put writes a row in place of old, if that exists. Its large values may stay in the blobs held.
 // The columns in kept are the same in both rows.
-func (w *writer) put(ctx *sql.Context, old storedRow, r value.Row, held []base.BlobRef, kept txn.Parts) error {
-	r, err := w.conform(ctx, r)
+func (w *writer) put(ctx *sql.Context, old storedRow, given value.Row, held []base.BlobRef, kept txn.Parts) error {
+	r, err := w.conform(ctx, given)
 	if err == nil {
 		r, err = w.prepare(ctx, r)
 	}
@@ -64,14 +64,15 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r value.Row, held []base.B
 	if err != nil {
 		return err
 	}
-	key, err := w.claimRowKey(ctx, old, r)
-	if err != nil {
-		return err
-	}
 	var buf [8]kv.Write
-	writes, err := w.indexWrites(ctx, buf[:0], old, key, r)
-	if err != nil {
-		return err
+	key, writes := old.key, buf[:0]
+	asGiven := &r[0] == &given[0] // or else what is kept may not be what is stored
+	if !asGiven || !old.value.Exists() || w.keyColumns&^kept != 0 {
+		if key, err = w.claimRowKey(ctx, old, r); err != nil {
+			return err
+		} else if writes, err = w.indexWrites(ctx, writes, old, key, r); err != nil {
+			return err
+		}
 	}
 	stored, err := w.format.Encode(ctx, r, held, w.tx)
 	if err != nil {
