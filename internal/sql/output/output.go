@@ -61,7 +61,8 @@ type Buffer struct {
 	options  Options
 	memory   *workmem.Account
 	reserved workmem.Reservation // the bytes in Batch
-	spare    []sqltypes.Value    // room for more of its rows
+	rows     [][]sqltypes.Value  // its Wire.Rows, which are nil until there is one
+	spare    []sqltypes.Value    // room for more of them
 	text     value.Arena         // of their values
 }
 
@@ -76,9 +77,22 @@ func (o *Buffer) Bytes() int64 { return o.reserved.Bytes() }
 // Release gives that memory back.
 func (o *Buffer) Release() { o.reserved.Release() }
 
+// firstBatch has room for one short row, so that the result of a point read takes one allocation.
+type firstBatch struct {
+	Result
+	rows   [1][]sqltypes.Value
+	values [4]sqltypes.Value
+	text   [128]byte
+}
+
 // Begin takes no columns for a mere OK.
 func (o *Buffer) Begin(schema sql.Schema, fields []*querypb.Field) {
-	o.Batch = &Result{Schema: schema, Wire: sqltypes.Result{Fields: fields}}
+	if len(fields) == 0 {
+		o.Batch = &Result{Schema: schema, Wire: sqltypes.Result{Fields: fields}}
+		return
+	}
+	first := &firstBatch{Result: Result{Schema: schema, Wire: sqltypes.Result{Fields: fields}}}
+	o.Batch, o.rows, o.spare, o.text = &first.Result, first.rows[:0], first.values[:], value.ArenaIn(first.text[:])
 	if o.options.Hashed {
 		for _, field := range fields {
 			o.Digest.AddString(field.Name)
@@ -163,18 +177,19 @@ func (o *Buffer) add(env *expr.Env, boxed sql.Row) (err error) {
 
 // encode adds a row in the wire's form. It fetches the large values, while their transaction is there to read them.
 func (o *Buffer) encode(env *expr.Env, values []value.Value) (err error) {
-	const wireBytes = 24
+	const wireBytes, chargedAtOnce = 24, 4 << 10
 	if err := o.makeRoom(env.Ctx); err != nil {
 		return err
 	}
-	printed := o.newRow(len(values))
+	printed, uncharged := o.newRow(len(values)), int64(0)
 	for i, column := range o.Batch.Schema {
 		v := values[i]
 		if row.IsLarge(v) {
 			v, err = row.Stored(env.Ctx, v)
 		}
-		if err == nil {
-			err = o.reserved.Add(env.Ctx, wireBytes+expr.ValueBytes(v))
+		uncharged += wireBytes + expr.ValueBytes(v)
+		if err == nil && (uncharged >= chargedAtOnce || i == len(values)-1) {
+			err, uncharged = o.reserved.Add(env.Ctx, uncharged), 0
 		}
 		if err == nil && !v.IsNull() && !o.options.Unencoded {
 			printed[i], err = o.print(env, v, column.Type, o.Batch.Wire.Fields[i])
@@ -187,7 +202,8 @@ func (o *Buffer) encode(env *expr.Env, values []value.Value) (err error) {
 		}
 	}
 	if !o.options.Unencoded {
-		o.Batch.Wire.Rows = append(o.Batch.Wire.Rows, printed)
+		o.rows = append(o.rows, printed)
+		o.Batch.Wire.Rows = o.rows
 	}
 	return nil
 }
@@ -196,7 +212,7 @@ func (o *Buffer) encode(env *expr.Env, values []value.Value) (err error) {
 func (o *Buffer) newRow(width int) (printed []sqltypes.Value) {
 	const mostValuesAtOnce = 1024
 	if len(o.spare) < width {
-		o.spare = make([]sqltypes.Value, max(width, min(width*len(o.Batch.Wire.Rows), mostValuesAtOnce)))
+		o.spare = make([]sqltypes.Value, max(width, min(width*len(o.rows), mostValuesAtOnce)))
 	}
 	printed, o.spare = o.spare[:width:width], o.spare[width:]
 	return printed
@@ -267,7 +283,7 @@ func (o *Buffer) makeRoom(ctx *sql.Context) error {
 		}
 	}
 	o.Batch = &Result{Schema: o.Batch.Schema, Wire: sqltypes.Result{Fields: o.Batch.Wire.Fields}}
-	o.spare, o.text = nil, value.Arena{}
+	o.rows, o.spare, o.text = make([][]sqltypes.Value, 0, len(o.rows)), nil, value.Arena{}
 	o.reserved.Release()
 	o.memory.NoteSent()
 	return nil

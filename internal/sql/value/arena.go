@@ -14,6 +14,9 @@ type Arena struct {
 	used  int64
 }
 
+// ArenaIn returns an Arena whose first chunk is room.
+func ArenaIn(room []byte) Arena { return Arena{chunk: room[:0]} }
+
 // Reserve returns an empty slice with room for so many bytes, to append to and then give to Bytes.
 // To append more than that is safe, and only allocates.
 func (a *Arena) Reserve(bytes int) []byte {
