@@ -62,7 +62,7 @@ const accumulatorBytes = 96
 
 func (a *aggregator) addGroup() {
 	for _, call := range a.calls {
-		a.accumulators = append(a.accumulators, call.NewAccumulator())
+		a.accumulators = appendDoubling(a.accumulators, call.NewAccumulator())
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 type keyedRows struct {
 	sorter *sorter // takes the rows, and keeps them unless they spill
 	keys   keyTable
-	heads  []int32 // the first row with each of those keys
+	heads  []int32 // the first row with each of those keys. It is nil, as is next, if all the keys differ.
 	next   []int32 // the row after each that has the same key, or -1
 
 	onDisk    *Rows    // each row ends with its key
@@ -56,7 +56,7 @@ func (k *keyedRows) seal() error {
 
 func (k *keyedRows) hash() {
 	entries := k.sorter.entries
-	k.next = make([]int32, len(entries))
+	k.heads, k.next = make([]int32, 0, len(entries)), make([]int32, len(entries))
 	for i := len(entries) - 1; i >= 0; i-- {
 		key := value.Text(entries[i].key).Bytes()
 		if number := k.keys.find(key); number >= 0 {
@@ -66,13 +66,16 @@ func (k *keyedRows) hash() {
 			k.heads, k.next[i] = append(k.heads, int32(i)), -1
 		}
 	}
+	if k.keys.count == len(entries) { // as in most joins, which so read two lines of memory less for each match
+		k.heads, k.next = nil, nil
+	}
 }
 
 func (k *keyedRows) count() int {
 	if k.onDisk != nil {
 		return k.onDisk.count
 	}
-	return len(k.next)
+	return len(k.sorter.entries)
 }
 
 // at returns the row at a position below count.
@@ -86,10 +89,14 @@ func (k *keyedRows) at(i int) ([]value.Value, error) {
 // first returns the position of the first row with a key, or -1.
 func (k *keyedRows) first(key []byte) (_ int, err error) {
 	if k.onDisk == nil {
-		if number := k.keys.find(key); number >= 0 {
+		switch number := k.keys.find(key); {
+		case number < 0:
+			return -1, nil
+		case k.heads == nil:
+			return k.keys.count - 1 - number, nil // the last row's key was added first
+		default:
 			return int(k.heads[number]), nil
 		}
-		return -1, nil
 	}
 	short := string(key[:min(len(key), maxFirstKeyBytes)])
 	start, end := 0, k.count()
@@ -114,10 +121,13 @@ func (k *keyedRows) first(key []byte) (_ int, err error) {
 
 // following returns the position of the next row with the key that row i has, or -1.
 func (k *keyedRows) following(i int, key []byte) (int, error) {
-	if k.onDisk == nil {
-		return int(k.next[i]), nil
+	switch {
+	case k.onDisk != nil:
+		return k.ifKeyIs(i+1, key)
+	case k.next == nil:
+		return -1, nil
 	}
-	return k.ifKeyIs(i+1, key)
+	return int(k.next[i]), nil
 }
 
 func (k *keyedRows) ifKeyIs(i int, key []byte) (int, error) {

@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"bytes"
 	"hash/maphash"
 	"math/bits"
 	"math/rand/v2"
@@ -25,7 +24,7 @@ type keySlot struct {
 }
 
 type longKey struct {
-	key    []byte
+	key    string
 	number int
 }
 
@@ -69,7 +68,7 @@ func (t *keyTable) find(key []byte) int {
 		case slot.word != word:
 		case word < longMark:
 			return slot.index
-		case bytes.Equal(t.long[slot.index].key, key):
+		case t.long[slot.index].key == string(key):
 			return t.long[slot.index].number
 		}
 	}
@@ -89,7 +88,7 @@ func (t *keyTable) adopt(key []byte) int {
 	t.reserve(t.count + 1)
 	slot := keySlot{wordOf(key), t.count}
 	if slot.word >= longMark {
-		slot.index, t.long = len(t.long), append(t.long, longKey{key, t.count})
+		slot.index, t.long = len(t.long), appendDoubling(t.long, longKey{value.Bytes(key).Text(), t.count})
 	}
 	t.place(slot)
 	t.count++

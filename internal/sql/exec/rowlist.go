@@ -30,3 +30,11 @@ func (l *rowList) add(row []value.Value) {
 func (l *rowList) at(n int) []value.Value {
 	return slices.Clip(l.chunks[n/chunkRows][n%chunkRows*l.width:][:l.width])
 }
+
+// appendDoubling is append for a slice that may grow long. Growing by a quarter, as append does, would copy each element four times.
+func appendDoubling[E any](s []E, e E) []E {
+	if len(s) == cap(s) {
+		s = slices.Grow(s, len(s))
+	}
+	return append(s, e)
+}

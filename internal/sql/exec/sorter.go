@@ -67,10 +67,7 @@ func (s *sorter) add(key []byte, row []value.Value) error {
 	}
 	var prefix [8]byte
 	copy(prefix[:], key)
-	if len(s.entries) == cap(s.entries) { // append would grow it by a quarter, and so copy each entry four times
-		s.entries = slices.Grow(s.entries, len(s.entries))
-	}
-	s.entries = append(s.entries, sortEntry{binary.BigEndian.Uint64(prefix[:]), s.rows.arena.Keep(value.Bytes(key)).Text(), len(s.entries)})
+	s.entries = appendDoubling(s.entries, sortEntry{binary.BigEndian.Uint64(prefix[:]), s.rows.arena.Keep(value.Bytes(key)).Text(), len(s.entries)})
 	s.rows.add(row)
 	if s.top > 0 && int64(len(s.entries)) > 2*s.top {
 		s.keepTop()
