@@ -1,17 +1,16 @@
 package value
 
 import (
-	"github.com/varvedb/varve/internal/base/invariants"
 	"github.com/varvedb/varve/internal/sql/value/field"
 )
 
 // An Arena's chunks double in size between these bounds. What is larger than a chunk gets memory of its own.
 const minChunkBytes, maxChunkBytes = 256, 1 << 20
 
-// Arena holds the bytes of many values that die together. The zero Arena is ready. It is for one goroutine.
+// Arena holds the bytes of many values that die together. It never uses its memory again, but leaves that to the collector.
+// The zero Arena is ready. It is for one goroutine.
 type Arena struct {
 	chunk []byte // the latest; earlier ones last as long as values point into them
-	used  int64
 }
 
 // ArenaIn returns an Arena whose first chunk is room.
@@ -20,7 +19,6 @@ func ArenaIn(room []byte) Arena { return Arena{chunk: room[:0]} }
 // Reserve returns an empty slice with room for so many bytes, to append to and then give to Bytes.
 // To append more than that is safe, and only allocates.
 func (a *Arena) Reserve(bytes int) []byte {
-	a.used += int64(bytes)
 	if bytes > maxChunkBytes {
 		return make([]byte, 0, bytes)
 	}
@@ -32,7 +30,7 @@ func (a *Arena) Reserve(bytes int) []byte {
 	return a.chunk[start:start:len(a.chunk)]
 }
 
-// Keep returns v, having copied any bytes that it borrows. The result is valid until the arena is reset.
+// Keep returns v, having copied any bytes that it borrows.
 func (a *Arena) Keep(v Value) Value {
 	if v.Form() != FormBytes {
 		return v
@@ -53,17 +51,4 @@ func (a *Arena) AppendUnpinned(dst []Value, values ...Value) []Value {
 		dst = append(dst, v)
 	}
 	return dst
-}
-
-// UsedBytes returns how much has been reserved since the last Reset, for a budget of memory.
-func (a *Arena) UsedBytes() int64 { return a.used }
-
-// Reset ends the life of all the values in the arena, and keeps its latest chunk for the next ones.
-func (a *Arena) Reset() {
-	if invariants.Enabled {
-		for i := range a.chunk {
-			a.chunk[i] = 0xdb
-		}
-	}
-	a.chunk, a.used = a.chunk[:0], 0
 }

@@ -2,17 +2,12 @@ package value
 
 import (
 	"cmp"
-	"math/bits"
 	"strings"
 
-	"github.com/cockroachdb/apd/v3"
-	"github.com/zeebo/xxh3"
-
 	"github.com/varvedb/varve/internal/sql/value/field"
-	"github.com/varvedb/varve/internal/sql/value/wide"
 )
 
-// Compare orders two values as ORDER BY does, with NULL first. It agrees with Hasher and with AppendSortKey.
+// Compare orders two values as ORDER BY does, with NULL first. It agrees with AppendSortKey.
 //
 // The type is the one that the binder has settled for the comparison, and both values have its form, but
 // integers of either sign and decimals may be mixed. A blob must have been fetched. JSON has no order
@@ -66,51 +61,4 @@ func Identical(a, b Value) bool {
 		return field.SameBlob(a.Blob().Ref, b.Blob().Ref)
 	}
 	return a.pointer == b.pointer && a.word == b.word
-}
-
-// Hasher hashes values, for joins, groups and DISTINCT. The zero Hasher is ready. It is for one goroutine.
-type Hasher struct{ scratch []byte }
-
-// Hash is the same for values that Compare finds equal, and takes what Compare takes. To hash several values, give
-// the hash of one as the seed of the next. Start from a random seed, so that no set of rows always collides. No hash is stored.
-func (h *Hasher) Hash(seed uint64, t *Type, v Value) uint64 {
-	switch v.Form() {
-	case FormNull:
-		return mix(seed, 0, -1)
-	case FormInt, FormUint, FormDecimal:
-		return h.exact(seed, v)
-	case FormFloat:
-		return mix(seed, Float(v.Float()+0).word, 0) // adding 0 makes -0 positive
-	case FormDatetime, FormDuration:
-		return mix(seed, v.word, v.rank())
-	}
-	if weights := t.weights(); weights != nil {
-		h.scratch = weights.AppendKey(h.scratch[:0], v.Text(), 0)
-		return xxh3.HashSeed(h.scratch, seed)
-	}
-	return xxh3.HashSeed(v.Bytes(), seed)
-}
-
-// exact hashes a number in its one shortest spelling: with no zero at the end of its places, and as a scaled integer if it can be.
-func (h *Hasher) exact(seed uint64, v Value) uint64 {
-	if v.tag() == wideTag {
-		reduced, _ := new(apd.Decimal).Reduce(v.Wide())
-		v = Wide(wide.Rescale(reduced, max(int(-reduced.Exponent), 0), TowardZero))
-	}
-	units, scale, ok := v.Scaled()
-	if !ok {
-		h.scratch = appendDecimalKey(h.scratch[:0], v)
-		return xxh3.HashSeed(h.scratch, seed)
-	}
-	for scale > 0 && units%10 == 0 {
-		units, scale = units/10, scale-1
-	}
-	return mix(seed, uint64(units), scale)
-}
-
-// mix is two rounds of a folded multiplication, with arbitrary odd constants.
-func mix(seed, word uint64, detail int) uint64 {
-	high, low := bits.Mul64(word^seed, 0x9e3779b97f4a7c15)
-	high, low = bits.Mul64(high^low+seed+uint64(detail)+1, 0xd6e8feb86659fd93)
-	return high ^ low
 }

@@ -138,6 +138,10 @@ func (d *Decoder) read(row []Value, fields *Fields, missing int, late uint8) (er
 			continue
 		case f.Wire() == field.Number && s.isPlainNumber(f.Number):
 			row[s.column] = number(tagOf(s.form, 0), uint64(f.Number))
+		case f.Wire() == field.Bytes && s.form == FormBytes:
+			row[s.column] = Bytes(data[end-int(f.Number) : end])
+		case f.Wire() == field.Bytes && s.form == FormDecimal && field.IsShortDecimal(data[end-int(f.Number):end]):
+			row[s.column] = scaled(field.ShortDecimal(data[end-int(f.Number) : end]))
 		default:
 			if row[s.column], err = s.read(f, data[:end], fields); err != nil {
 				return fmt.Errorf("malformed row: %w", err)
@@ -156,7 +160,7 @@ func (s slot) isPlainNumber(n int64) bool {
 	return plain>>s.form&1 == 1 || s.form == FormDatetime && n < field.PartialDates
 }
 
-// SetFromKey sets a column from the part of a key that FromKey can read, if the column is wanted.
+// SetFromKey sets a column from its part of a key, if the column is wanted. It must be an integer, an ENUM, a SET or a TIME.
 func (d *Decoder) SetFromKey(row []Value, id field.ID, part []byte) {
 	if int(id) < len(d.slots) && d.slots[id].form != FormNull {
 		row[d.slots[id].column] = fromKey(d.slots[id].form, part)

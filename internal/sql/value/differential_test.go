@@ -149,7 +149,7 @@ func FuzzDamagedRows(f *testing.F) {
 	})
 }
 
-// checkPair checks the keys, the order and the hashes of two values against the boxed keys and order.
+// checkPair checks the keys and the order of two values against the boxed keys and order.
 func checkPair(t *testing.T, boxed sql.Type, a, b any, prefix int) {
 	typ, x, y := typeOf(boxed), row.Unbox(a), row.Unbox(b)
 	if codec, ok := sortkey.For(boxed); ok {
@@ -157,7 +157,11 @@ func checkPair(t *testing.T, boxed sql.Type, a, b any, prefix int) {
 		if got := value.AppendKey([]byte("k"), &typ, x, prefix); !bytes.Equal(got, want) {
 			t.Fatalf("%s: %.40v has the key %.40x, want %.40x", boxed, a, got, want)
 		}
-		if back, ok := value.FromKey(&typ, want[1:]); ok != codec.Reversible() || ok && !value.Identical(back, x) {
+		var back [1]value.Value
+		if codec.Reversible() {
+			row.Format{{Type: typ}}.Whole().SetFromKey(back[:], 0, want[1:])
+		}
+		if codec.Reversible() && !value.Identical(back[0], x) {
 			t.Fatalf("%s: %v does not come back from its key", boxed, a)
 		}
 	}
@@ -175,18 +179,16 @@ func checkPair(t *testing.T, boxed sql.Type, a, b any, prefix int) {
 }
 
 func checkAgreement(t *testing.T, typ *value.Type, x, y value.Value, order int) {
-	var h value.Hasher
 	first, second := value.AppendSortKey(nil, typ, x), value.AppendSortKey(nil, typ, y)
-	sameHash := h.Hash(7, typ, x) == h.Hash(7, typ, y)
-	if bytes.Compare(first, second) != order || value.Compare(typ, y, x) != -order || sameHash != (order == 0) {
-		t.Fatalf("%+v: the keys %.40x and %.40x are of values that compare %d; same hash: %t", *typ, first, second, order, sameHash)
+	if bytes.Compare(first, second) != order || value.Compare(typ, y, x) != -order {
+		t.Fatalf("%+v: the keys %.40x and %.40x are of values that compare %d", *typ, first, second, order)
 	}
 	if value.Identical(x, y) && order != 0 {
 		t.Fatalf("%+v: the keys %.40x and %.40x are of identical values", *typ, first, second)
 	}
 }
 
-func FuzzKeysOrdersAndHashesAgree(f *testing.F) {
+func FuzzKeysAndOrdersAgree(f *testing.F) {
 	fuzzSeeds(f, 200, func(t *testing.T, d *dice) {
 		for _, s := range samples {
 			if s.Type != types.JSON && s.Type.Type() != sqltypes.Geometry {

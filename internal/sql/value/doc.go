@@ -2,7 +2,6 @@
 //
 //   - A Type says all that is known of a column or an expression before the statement runs.
 //   - A Value is one value, in two words. Its Form says which accessor reads it.
-//   - A Batch is some rows, held as columns, of which a selection is still wanted.
 //
 // The package converts nothing from one kind to another, since MySQL's conversions warn, and depend on
 // the session. The binder inserts a cast wherever one is needed, so an operator is only given values
@@ -13,15 +12,12 @@
 // A number, a date or a time is wholly inside its Value. A wide decimal, a Blob and a Document are
 // on the heap and never change, so the garbage collector owns them. All of those can be kept for ever.
 //
-// A value of FormBytes borrows its bytes: from a stored row, a client's packet, a plan or an Arena.
-// Nobody writes to them through the value. The one rule is:
+// A value of FormBytes borrows its bytes: from a page of the tree, a client's packet, a plan or an Arena. The one rule is:
 //
-//	A value that comes from a batch is valid until that batch is reset.
+//	Bytes that a value has borrowed never change.
 //
-// So whoever puts a value into a batch makes sure that its bytes last that long, if need be by putting
-// them in the batch's Arena. Whoever needs a value for longer, as a sort, a hash table or a variable does,
-// calls Arena.Keep or Value.Clone. The string that Value.Text returns is borrowed in the same way.
-// With the tag invariants, an Arena overwrites its bytes when it is reset, so that tests notice a breach.
+// So any value is valid for as long as it is kept. But a short string keeps its whole page in memory, outside the cache's budget.
+// Whoever keeps many values, or keeps one for long, as a sort, a hash table or a variable does, calls Arena.AppendUnpinned or Value.Clone.
 //
 // # Stored forms
 //

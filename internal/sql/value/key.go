@@ -49,15 +49,6 @@ func appendDecimalKey(dst []byte, v Value) []byte {
 	return keypart.AppendDigits(dst, cmp.Compare(units, 0), strconv.AppendUint(buf[:0], magnitude(units), 10), -scale)
 }
 
-// FromKey returns the value that a part stands for, if the column is an integer, an ENUM, a SET or a TIME. It returns false for any other type.
-func FromKey(t *Type, part []byte) (_ Value, ok bool) {
-	form := t.Form()
-	if form != FormInt && form != FormUint && form != FormDuration {
-		return Null, false
-	}
-	return fromKey(form, part), true
-}
-
 func fromKey(form Form, part []byte) Value {
 	if n, isNumber := keypart.Integer(part); isNumber {
 		return number(tagOf(form, 0), n)

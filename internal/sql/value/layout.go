@@ -100,7 +100,7 @@ func (v Value) Bytes() []byte {
 	return unsafe.Slice((*byte)(v.pointer), v.word&(1<<tagShift-1))
 }
 
-// Text is Bytes as a string, which is borrowed too: copy it before it goes into a map or outlives its batch.
+// Text is Bytes as a string, which is borrowed too.
 func (v Value) Text() string { return unsafe.String((*byte)(v.pointer), len(v.Bytes())) }
 
 // mustBe guards every use of the pointer, in all builds.

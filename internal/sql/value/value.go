@@ -134,7 +134,7 @@ func (v Value) Fetch(ctx context.Context) (_ Value, err error) {
 	return Bytes(data), nil
 }
 
-// Clone returns v with bytes of its own, so that it is valid for ever.
+// Clone returns v with bytes of its own, so that it keeps no page in memory.
 func (v Value) Clone() Value {
 	if v.Form() != FormBytes {
 		return v

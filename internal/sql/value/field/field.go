@@ -88,7 +88,9 @@ func Read(data []byte) (f Field, size int) { return Find(data, 0, 0) }
 func Find(data []byte, at int, unwanted uint64) (f Field, end int) {
 	for {
 		var n uint64
-		if f.Tag, at = uvarint(data, at); at == 0 {
+		if at < len(data) && data[at] < 0x80 {
+			f.Tag, at = uint64(data[at]), at+1
+		} else if f.Tag, at = uvarint(data, at); at == 0 {
 			return f, 0
 		}
 		switch {

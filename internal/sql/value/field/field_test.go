@@ -32,3 +32,21 @@ func TestAnyBytesAreReadAsTheStandardLibraryReadsThem(t *testing.T) {
 		}
 	})
 }
+
+func TestAShortDecimalIsReadAsAnyOther(t *testing.T) {
+	short := 0
+	for head := range 256 {
+		for _, coefficient := range []string{"", "\x07", "\xff\x01\xff\xff\xff\xff\xfe", "\x7f\xff\xff\xff\xff\xff\xff\xff"} {
+			if b := append([]byte{byte(head)}, coefficient...); IsShortDecimal(b) {
+				short++
+				units, places := ShortDecimal(b)
+				if want, exponent, ok := ParseUnits(b); !ok || units != want || places != int(-exponent) {
+					t.Fatalf("%x is read as %d with %d places", b, units, places)
+				}
+			}
+		}
+	}
+	if short != 3*64 {
+		t.Errorf("%d are short", short)
+	}
+}

@@ -105,3 +105,17 @@ func ParseUnits(b []byte) (units int64, exponent int32, ok bool) {
 	}
 	return units, exponent, ok
 }
+
+// IsShortDecimal reports whether the bytes of a decimal have a head of one byte, from 1 to 32 places, and fewer than eight bytes of coefficient.
+func IsShortDecimal(b []byte) bool { return len(b) > 0 && len(b) <= 8 && b[0]&0x81 == 1 }
+
+// ShortDecimal is ParseUnits for such bytes. It is small enough to be inlined.
+func ShortDecimal(b []byte) (units int64, places int) {
+	for _, digit := range b[1:] {
+		units = units<<8 | int64(digit)
+	}
+	if b[0]&2 == 0 { // the head is negative, so its zigzag form has the opposite of each bit
+		units = -units
+	}
+	return units, int(b[0]>>2) + 1
+}
