@@ -51,9 +51,12 @@ type ClusterConfig struct {
 // DefaultLinkMbits is the speed of a common server's network.
 const DefaultLinkMbits = 10_000
 
+// openDatabaseBytes is how much of --memory a node needs for each open database. An idle one keeps about a quarter of that.
+// See "Idle databases" in journal/placement.md.
+const openDatabaseBytes = 1 << 20
+
 // capacity returns what the node has to give to databases.
 func (p *Process) capacity(memtableBytes int64) placement.Amounts {
-	const openDatabaseBytes = 1 << 20 // see "Idle databases" in journal/placement.md
 	return placement.Amounts{
 		placement.CPU: 1000 * int64(givenCores), placement.Memory: memtableBytes,
 		placement.Link: cmp.Or(p.cfg.Cluster.LinkMbits, DefaultLinkMbits) * (1e6 / 8), placement.Slots: p.cfg.MemoryBytes / openDatabaseBytes,

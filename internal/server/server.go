@@ -325,7 +325,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		return err
 	}
 	p.inBackground(p.watchAtomicity)
-	nodeCfg := hosting.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter, Wake: p.wake}
+	nodeCfg := hosting.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter, MaxOpen: int(cfg.MemoryBytes / openDatabaseBytes), Wake: p.wake}
 	if len(cfg.Cluster.Etcd.Endpoints) == 0 {
 		if err := p.checkAddress(ctx, false, nil); err != nil {
 			return err

@@ -59,6 +59,9 @@ type Config struct {
 	// Turn it on in a node with many databases. varve serve does, unless it has --idle-after 0.
 	// Journal: journal/placement.md, under "Idle databases".
 	IdleAfter time.Duration
+	// MaxOpen is how many open databases the node has memory for. Beyond it, idle ones are closed without
+	// waiting for IdleAfter, unless that is zero. Those that are in use stay open. Zero is no limit.
+	MaxOpen int
 }
 
 // Node is a set of open databases.
@@ -67,6 +70,7 @@ type Node struct {
 	stopping context.Context
 	stop     context.CancelFunc
 	keepers  sync.WaitGroup
+	thinning atomic.Bool               // see thin
 	closeBy  atomic.Pointer[time.Time] // see CloseBy
 
 	mu        sync.Mutex
@@ -231,6 +235,7 @@ func (n *Node) keep(ctx context.Context, id base.DatabaseID, d *database) {
 	close(d.opened)
 	if n.cfg.IdleAfter > 0 && id != base.SystemDatabase {
 		defer d.releaseWhenIdle(n.cfg.IdleAfter)()
+		n.thinIfCrowded()
 	}
 
 	select {
@@ -271,27 +276,6 @@ func (d *database) prepareRelease() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	return d.manager.PrepareRelease(ctx)
-}
-
-// releaseWhenIdle uses a timer, not a goroutine, until stop is called.
-// A database whose backup lags is not idle: closing it would end the alert.
-func (d *database) releaseWhenIdle(after time.Duration) (stop func() bool) {
-	var timer *time.Timer
-	var begun uint64
-	started := make(chan struct{})
-	defer close(started)
-	timer = time.AfterFunc(after, func() {
-		<-started
-		now := d.manager.Stats()
-		idle := now.Begun == begun && now.Ended == begun && !d.manager.DB().InMaintenance() && d.manager.DB().BackupLag() == 0
-		if idle || d.manager.DB().Err() != nil {
-			d.release()
-		} else {
-			begun = now.Begun
-			timer.Reset(after)
-		}
-	})
-	return timer.Stop
 }
 
 func (n *Node) takeOver(released context.Context, id base.DatabaseID) (opened *db.DB, err error) {
