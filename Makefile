@@ -201,6 +201,7 @@ seasons:
 	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
 	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/jobs -first $(FIRST) -seeds 2000
 	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/backups -run TestBackups -first $(FIRST) -seeds 200
+	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim/queues -first $(FIRST) -seeds 100
 
 # Measurements in virtual time, at their smallest sizes. They print tables, and fail on an error or a broken invariant.
 surveys:

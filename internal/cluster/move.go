@@ -84,6 +84,7 @@ func (c *Cluster) serveMoves() {
 // quiesce returns when no statement holds a database, and none can for the time that the target needs to ask for it.
 // New holds would never let that moment come, but to refuse them stalls their statements. So they are refused
 // only once the earlier holds have ended, and are let in again if one that began meanwhile turns out to be long.
+// A backlog of short ones is waited out, since a flood would build it up again.
 func (c *Cluster) quiesce(ctx context.Context, id base.DatabaseID) error {
 	ctx, cancel := context.WithTimeout(ctx, quiesceLimit)
 	defer cancel()
@@ -97,7 +98,7 @@ func (c *Cluster) quiesce(ctx context.Context, id base.DatabaseID) error {
 	}
 	for manager.AwaitHolds(ctx) == nil && ctx.Err() == nil {
 		resume := manager.RefuseHolds()
-		if awaitHoldsBriefly(ctx, manager) == nil {
+		if manager.DrainHolds(ctx, finishLimit) == nil {
 			time.AfterFunc(finishLimit, resume) // in case the target gives the move up
 			return nil
 		}

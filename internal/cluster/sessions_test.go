@@ -282,13 +282,17 @@ func TestAHolderOfTableLocksThatMeetsAMoveIsDisconnected(t *testing.T) {
 
 func TestOneDatabaseCannotTakeEveryConnection(t *testing.T) {
 	r := newRig(t, func(cfg *server.Config) { cfg.MaxPerDatabase = 2 })
-	first := r.dial("a", "root@/d").must("select * from t")
-	r.dial("a", "root@/d").must("select * from t")
-	if _, err := r.tryDial("a", "root@/d"); render(nil, err) != "error 1203" {
+	r.dial("a", "root@/").must("create user app", "grant all on d.* to app")
+	first := r.dial("a", "app@/d").must("select * from t")
+	r.dial("a", "app@/d").must("select * from t")
+	if _, err := r.tryDial("a", "app@/d"); render(nil, err) != "error 1203" {
 		t.Errorf("a third on one node: %v", err)
 	}
-	third := r.dial("c", "root@/d")
+	third := r.dial("c", "app@/d")
 	third.expect("error 1203", "select * from t")
+	for _, node := range []string{"a", "b"} { // an administrator still gets in
+		r.dial(node, "root@/d").must("select * from t").Close()
+	}
 	r.dial("b", "root@/").must("create database e", "use e", "create table u (id int)")
 	first.Close()
 	eventually(t, "there is room", func() bool { return third.run("select v from t") == "(10)" })

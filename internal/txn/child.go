@@ -11,14 +11,14 @@ import (
 // A child is a separate transaction, with its own snapshot and its own commit, that another one
 // waits for while it holds locks. Any transaction that is used that way must be begun as a child,
 // or the deadlock detector cannot see the wait. A child needs no admission, since its parent had that.
-// Its waits for locks are its parent's too, so they have the same timeout and the same observer.
+// Its waits for locks are its parent's too, so they have the same budget, the same timeout and the same observer.
 
 // BeginChild starts a transaction that t will wait for. Several goroutines may call it at once.
 // If the child fails with ErrDeadlock, restart t.
 func (t *Txn) BeginChild() *Txn { return t.beginChild(Options{}) }
 
 func (t *Txn) beginChild(opts Options) *Txn {
-	opts.OneShot, opts.LockTimeout, opts.Queues = true, t.opts.LockTimeout, t.opts.Queues
+	opts.OneShot, opts.Bearer, opts.LockTimeout, opts.Queues = true, t.opts.Bearer, t.opts.LockTimeout, t.opts.Queues
 	child := t.m.Begin(opts)
 	child.scheduler.SetParent(&t.scheduler)
 	return child

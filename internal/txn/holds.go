@@ -28,6 +28,9 @@ type Hold struct {
 // hurryLimit is how long awaited work may pass others. Procedures that loop could otherwise keep a row to themselves.
 const hurryLimit = 10 * time.Second
 
+// minDrained tells a backlog that is draining from a few long statements that happen to end.
+const minDrained = 8
+
 // urgencyPoll is how often the holders of its rows inherit that right. Polling spares every other wait the bookkeeping.
 const urgencyPoll = 50 * time.Millisecond
 
@@ -64,10 +67,13 @@ func (h *Hold) Urgency() *lock.Urgency {
 }
 
 // Held reports whether there is a hold.
-func (m *Manager) Held() bool {
+func (m *Manager) Held() bool { return m.Holds() > 0 }
+
+// Holds returns how many there are.
+func (m *Manager) Holds() int {
 	m.holds.mu.Lock()
 	defer m.holds.mu.Unlock()
-	return len(m.holds.held) > 0
+	return len(m.holds.held)
 }
 
 // LongestHold returns the age of the oldest hold, or zero if there is none.
@@ -107,6 +113,20 @@ func (m *Manager) AwaitHolds(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// DrainHolds is AwaitHolds while holds are being refused. It waits out a backlog of short ones, however many
+// there are. It fails with context.DeadlineExceeded once fewer than minDrained have ended within patience.
+func (m *Manager) DrainHolds(ctx context.Context, patience time.Duration) error {
+	for {
+		before := m.Holds()
+		brief, cancel := context.WithTimeout(ctx, patience)
+		err := m.AwaitHolds(brief)
+		cancel()
+		if err == nil || ctx.Err() != nil || before-m.Holds() < minDrained {
+			return err
+		}
+	}
 }
 
 // RefuseHolds has Hold refuse until resume is called. Transactions go on meanwhile. The caller

@@ -98,3 +98,23 @@ func TestAMoveDoesNotWaitForTheBacklogBeforeTheHolderOfAHoldsRow(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveWaitsOutABacklogOfHoldsButNotALongOne(t *testing.T) {
+	for holds, each := range map[int]time.Duration{500: 100 * ms, 3: time.Minute} {
+		inWorld(t, func(w *world) {
+			var clients sync.WaitGroup
+			defer clients.Wait()
+			for range holds {
+				hold := w.Hold()
+				clients.Go(func() {
+					defer hold.Release()
+					w.useRows(hold, each, "a")
+				})
+			}
+			defer w.RefuseHolds()()
+			if err := w.DrainHolds(w.Context(), 10*time.Second); (err == nil) != (each < time.Second) {
+				w.Errorf("with %d holds of %v: %v", holds, each, err)
+			}
+		})
+	}
+}

@@ -70,7 +70,7 @@ func (r rush) run(w *world, seed uint64, clients, seconds int) (commits []uint64
 	}
 	if *surveySeed != 0 {
 		s := w.Stats()
-		fmt.Printf("[waiting %4d tickets %3d deadlocks %5d restarts %6d] ", s.Locks.Waiting, contention.AdmissionOf(&w.contention).Tickets, s.Locks.Deadlocks, s.Restarts)
+		fmt.Printf("[waiting %4d permits %3d deadlocks %5d restarts %6d] ", s.Locks.Waiting, contention.GatesOf(&w.contention).Permits, s.Locks.Deadlocks, s.Restarts)
 	}
 	cancel()
 	wg.Wait()
@@ -98,51 +98,12 @@ func TestARushDoesNotCollapse(t *testing.T) {
 					w.Errorf("commits in each second: %d", commits)
 				}
 				time.Sleep(2 * contention.CalmTime)
-				if contention.AdmissionOf(&w.contention).Active {
+				if contention.GatesOf(&w.contention).Closed > 0 {
 					w.Error("admission control has outlasted the rush")
 				}
 			})
 		})
 	}
-}
-
-func TestOpenTransactionsCannotKeepOthersOut(t *testing.T) {
-	inWorld(t, func(w *world) {
-		contention.StartAdmissionControl(&w.contention)
-		began := time.Now()
-		for range 3 * contention.FirstTickets {
-			idle := w.Begin(Options{})
-			defer idle.Abort()
-			w.get(idle, "a", Access{})
-		}
-		if waited := time.Since(began); w.Stats().HeldBack == 0 || waited > 4*contention.RoundTime {
-			w.Errorf("%d were held back, for %v in all", w.Stats().HeldBack, waited)
-		}
-	})
-}
-
-func TestWhoDoesNotWaitForAdmission(t *testing.T) {
-	inWorld(t, func(w *world) {
-		contention.StartAdmissionControl(&w.contention)
-		for range contention.FirstTickets {
-			contention.TakeTicket(w.Context(), &w.contention)
-		}
-		for _, opts := range []Options{{ReadOnly: true}, {OneShot: true}, {LockTimeout: ms}} {
-			began, tx := time.Now(), w.Begin(opts)
-			w.get(tx, "a", Access{})
-			if time.Since(began) != opts.LockTimeout {
-				w.Errorf("with %+v, the first read took %v", opts, time.Since(began))
-			}
-			tx.Abort()
-		}
-		ctx, cancel := context.WithTimeout(w.Context(), ms)
-		defer cancel()
-		killed := w.Begin(Options{})
-		defer killed.Abort()
-		if _, err := killed.Get(ctx, []byte("a"), Access{}); err != ctx.Err() || err == nil || contention.AdmissionOf(&w.contention).Queued > 0 {
-			w.Errorf("a cancelled wait gave %v, and left a queue of %d", err, contention.AdmissionOf(&w.contention).Queued)
-		}
-	})
 }
 
 func TestSurveyRushes(t *testing.T) {

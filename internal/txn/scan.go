@@ -297,6 +297,9 @@ func (s *scan) openSource() error {
 	if err := t.start(s.ctx); err != nil {
 		return err
 	}
+	if err := t.awaitGate(s.ctx, s.rest); err != nil {
+		return err
+	}
 	if err := t.meetClaims(s.ctx, s.rest.Overlaps, s.access); err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (o *Options) scheduling() contention.Options {
 	return contention.Options{
 		ReadOnly: o.ReadOnly, OneShot: o.OneShot, Wary: o.Wary, GivesWay: o.GivesWay, KeepsLocks: o.KeepsLocks,
 		Pipelined: o.Pipelined, LockedReads: o.LockedReads, Extrapolate: o.Extrapolate, Client: o.Client,
-		LockTimeout: o.LockTimeout, Queues: o.Queues, LockWaits: o.LockWaits, Label: o.Label,
+		Bearer: o.Bearer, LockTimeout: o.LockTimeout, Queues: o.Queues, LockWaits: o.LockWaits, Label: o.Label,
 		ImplicitLockBytes: o.ImplicitLockBytes, Restarts: o.Restarts,
 	}
 }
@@ -158,8 +158,20 @@ func (t *Txn) awaitPlainRead(ctx context.Context, span kv.Span, access Access) e
 	if t.opts.Neutral {
 		return nil
 	}
+	if err := t.awaitGate(ctx, span); err != nil {
+		return err
+	}
 	advance, err := t.scheduler.AnticipateWrite(ctx, span, access)
 	if err != nil || !advance {
+		return err
+	}
+	return t.advance()
+}
+
+// awaitGate comes before a plain read, which may have to wait if reads that begin there have been failing.
+func (t *Txn) awaitGate(ctx context.Context, span kv.Span) error {
+	waited, err := t.scheduler.AwaitGateToRead(ctx, span)
+	if err != nil || !waited {
 		return err
 	}
 	return t.advance()

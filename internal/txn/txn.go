@@ -37,6 +37,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/txn/contention"
 	"github.com/varvedb/varve/internal/txn/lock"
@@ -51,7 +52,7 @@ var (
 	// them. Restart it, or end it.
 	ErrDeadlock = lock.ErrDeadlock
 
-	// ErrLockTimeout means that a wait passed Options.LockTimeout. The transaction may go on.
+	// ErrLockTimeout means that a wait passed Options.LockTimeout, or the budget of Options.Bearer. The transaction may go on.
 	ErrLockTimeout = lock.ErrTimeout
 
 	// ErrLocked means that a NoWait access would have had to wait. The transaction may go on.
@@ -142,7 +143,9 @@ type Options struct {
 	// Witnessed says that the caller has awaited a clock.Panel since the request that begins the transaction arrived. No freeze
 	// can then have kept from it a commit that was acknowledged before that. Otherwise each Confirm asks a witness.
 	Witnessed bool
-	// LockTimeout bounds each wait for a lock.
+	// Bearer, if it is not nil, has the transaction's ticket, and the budget that its running request has for all waits in queues.
+	Bearer *ticket.Bearer
+	// LockTimeout bounds each wait for a lock by itself.
 	LockTimeout time.Duration
 	// StoreTimeout bounds each wait for the store.
 	StoreTimeout time.Duration

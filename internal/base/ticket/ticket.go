@@ -11,6 +11,7 @@
 package ticket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -23,59 +24,98 @@ var ErrExpired = errors.New("the request has waited in queues for as long as it 
 
 // Ticket is a transaction's place in every queue. The zero Ticket has not been issued.
 // A queue breaks ties by order of arrival.
-type Ticket struct{ born time.Time }
+type Ticket struct{ born time.Duration } // since origin
+
+// origin makes a ticket one word, which is read from the monotonic clock.
+var origin = time.Now()
 
 // New returns a ticket that is younger than all before it.
-func New() Ticket { return Ticket{time.Now()} }
+func New() Ticket { return Aged(0) }
 
 // Aged returns a ticket of the given Age. A ticket travels to another node as its age, so the two nodes' clocks need not agree.
-func Aged(age time.Duration) Ticket { return Ticket{time.Now().Add(-age)} }
+func Aged(age time.Duration) Ticket { return Ticket{cmp.Or(time.Since(origin)-age, 1)} }
 
 // Age returns the time since the ticket was issued.
-func (t Ticket) Age() time.Duration { return time.Since(t.born) }
+func (t Ticket) Age() time.Duration { return time.Since(origin) - t.born }
 
 // IsZero reports whether the ticket has yet to be issued.
-func (t Ticket) IsZero() bool { return t.born.IsZero() }
+func (t Ticket) IsZero() bool { return t.born == 0 }
 
 // Compare is negative if t is the older.
-func (t Ticket) Compare(other Ticket) int { return t.born.Compare(other.born) }
+func (t Ticket) Compare(other Ticket) int { return cmp.Compare(t.born, other.born) }
 
 // Unlimited is the budget of work that keeps to timeouts of its own, such as DDL or a dump.
 const Unlimited time.Duration = math.MaxInt64
 
+// commitRefund is how much of its budget a request gets back for each commit. So a procedure
+// that commits a million times may wait briefly for each, but cannot wait long again and again.
+const commitRefund = time.Second
+
 // Bearer is what a session shows to the queues: the ticket of its transaction, and the budget of its running request.
-// The session keeps one Bearer for life, and gives each queue a pointer to it.
+// The session keeps one Bearer for life, and gives each queue a pointer to it. Any goroutine may call its methods.
 //
 // A nil or zero Bearer is for work that has no client. It queues as a newcomer, and its budget is Unlimited.
-// Begin must not overlap other calls. The other methods may be called from any goroutine.
 type Bearer struct {
-	ticket Ticket
-	budget time.Duration
+	born   atomic.Int64 // zero between requests
+	budget atomic.Int64
 	waited atomic.Int64
 }
 
-// Begin starts a request, which may wait in queues for so long. A request that has come from another node brings what is left of its budget.
+// Begin starts a request, which may wait in queues for so long.
 func (b *Bearer) Begin(t Ticket, budget time.Duration) {
-	b.ticket, b.budget = t, budget
 	b.waited.Store(0)
+	b.budget.Store(int64(budget))
+	b.born.Store(int64(t.born))
 }
 
-func (b *Bearer) begun() bool { return b != nil && !b.ticket.IsZero() }
+// End follows the request. Until the next Begin, the Bearer is like the zero one.
+func (b *Bearer) End() { b.born.Store(0) }
 
-// Ticket returns the ticket that Begin was given, or else a new one.
-func (b *Bearer) Ticket() Ticket {
-	if !b.begun() {
-		return New()
+func (b *Bearer) limited() bool {
+	return b != nil && b.born.Load() != 0 && b.budget.Load() != int64(Unlimited)
+}
+
+// SetBudget changes the budget of the running request, unless that is Unlimited. What it has spent stays spent.
+func (b *Bearer) SetBudget(budget time.Duration) {
+	if b.limited() {
+		b.budget.Store(int64(budget))
 	}
-	return b.ticket
+}
+
+// Ticket returns the ticket of the running request, or else a new one.
+func (b *Bearer) Ticket() Ticket {
+	if b != nil {
+		if born := b.born.Load(); born != 0 {
+			return Ticket{time.Duration(born)}
+		}
+	}
+	return New()
+}
+
+// Committed says that the request has committed a transaction, as a procedure may many times. Its next transaction
+// is as old as the part of its budget that stays spent. So a procedure does not go through a long queue again
+// for each of its transactions, and one that loops does not keep a row to itself.
+func (b *Bearer) Committed() {
+	if b.born.Load() != 0 {
+		b.Spend(-min(b.Waited(), commitRefund))
+		b.born.Store(int64(Aged(b.Waited()).born))
+	}
+}
+
+// TimedOut says that a statement has failed for lack of budget. Usually the request ends with that.
+// If a procedure handles the error, it is that statement's client, and so gets a new budget as any client would.
+func (b *Bearer) TimedOut() {
+	if b != nil {
+		b.waited.Store(0)
+	}
 }
 
 // Left returns how much longer the request may wait. It is never negative.
 func (b *Bearer) Left() time.Duration {
-	if !b.begun() || b.budget == Unlimited {
+	if !b.limited() {
 		return Unlimited
 	}
-	return max(b.budget-b.Waited(), 0)
+	return max(time.Duration(b.budget.Load())-b.Waited(), 0)
 }
 
 // Waited returns how much of its budget the request has spent.
@@ -88,9 +128,9 @@ func (b *Bearer) Spend(waited time.Duration) {
 	}
 }
 
-// Queue begins a wait. The context that it returns ends, with the cause ErrExpired, when the budget is spent.
+// Wait begins a wait in a queue. The context that it returns ends, with the cause ErrExpired, when the budget is spent.
 // Call leave when the wait is over.
-func (b *Bearer) Queue(ctx context.Context) (_ context.Context, leave func()) {
+func (b *Bearer) Wait(ctx context.Context) (_ context.Context, leave func()) {
 	began, cancel := time.Now(), context.CancelFunc(func() {})
 	if left := b.Left(); left != Unlimited {
 		ctx, cancel = context.WithTimeoutCause(ctx, left, ErrExpired)

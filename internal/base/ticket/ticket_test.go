@@ -24,14 +24,14 @@ func TestWaitsShareOneBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Bearer
 		b.Begin(New(), 5*time.Second)
-		_, leave := b.Queue(t.Context())
+		_, leave := b.Wait(t.Context())
 		time.Sleep(2 * time.Second)
 		leave()
 		time.Sleep(time.Hour) // running costs nothing
 		b.Spend(time.Second)
 
 		began := time.Now()
-		ctx, leave := b.Queue(t.Context())
+		ctx, leave := b.Wait(t.Context())
 		<-ctx.Done()
 		leave()
 		if waited := time.Since(began); waited != 2*time.Second || !errors.Is(context.Cause(ctx), ErrExpired) || b.Left() != 0 {
@@ -47,10 +47,48 @@ func TestWaitsShareOneBudget(t *testing.T) {
 func TestWorkWithNoClientHasNoLimit(t *testing.T) {
 	for _, b := range []*Bearer{nil, new(Bearer)} {
 		b.Spend(time.Hour)
-		ctx, leave := b.Queue(context.Background())
+		ctx, leave := b.Wait(context.Background())
 		if _, bounded := ctx.Deadline(); bounded || b.Left() != Unlimited || b.Ticket().IsZero() {
 			t.Errorf("bounded: %v; left: %v; ticket: %v", bounded, b.Left(), b.Ticket())
 		}
 		leave()
 	}
+}
+
+func TestAProcedureMayWaitBrieflyForEachOfManyCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b Bearer
+		b.Begin(Aged(time.Hour), 5*time.Second)
+		for range 100 {
+			b.Spend(commitRefund / 2)
+			b.Committed()
+		}
+		if b.Left() != 5*time.Second || b.Ticket().Age() != 0 {
+			t.Errorf("after brief waits it has %v left, and an age of %v", b.Left(), b.Ticket().Age())
+		}
+		b.Spend(3 * commitRefund)
+		b.Committed()
+		if b.Left() != 3*time.Second || b.Ticket().Age() != 2*time.Second {
+			t.Errorf("after a long wait it has %v left, and an age of %v", b.Left(), b.Ticket().Age())
+		}
+	})
+}
+
+func TestAQueueServesTheOldestFirstAndTiesByArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q, other Queue[string]
+		q.Join(New(), "young")
+		q.Join(New(), "gone")
+		q.Join(New(), "later")
+		other.Join(Aged(time.Second), "old")
+		q.Merge(&other)
+		if !q.Leave("gone") || q.Leave("gone") || other.Len() > 0 {
+			t.Error("a waiter did not leave exactly once")
+		}
+		for _, want := range []string{"old", "young", "later"} {
+			if got := q.Take(0); got != want {
+				t.Errorf("served %s in place of %s", got, want)
+			}
+		}
+	})
 }

@@ -108,7 +108,7 @@ func (s Series) database(manager *txn.Manager, policyLag time.Duration) {
 	s.Counter("restarts_total", "Times that a transaction was run again after a conflict.", float64(t.Restarts))
 	s.Counter("lock_waits_total", "Requests for locks that had to queue.", float64(t.Locks.Waits))
 	s.Gauge("lock_waiters", "Requests for locks that are queueing now.", float64(t.Locks.Waiting))
-	s.Counter("held_back_total", "Transactions that waited to begin, because those already open were in each other's way.", float64(t.HeldBack))
+	s.Counter("held_back_total", "Transactions that waited at a gate, because those already open on their rows were in each other's way.", float64(t.HeldBack))
 	s.Counter("shed_total", "Transactions that were turned away from a hot row.", float64(t.Shed))
 	s.Counter("predictions_total", "Pipelined rows that were handed on with a predicted value, before they were written.", float64(t.Predictions))
 	s.Counter("deadlocks_total", "Deadlocks that were broken.", float64(t.Locks.Deadlocks))

@@ -16,6 +16,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
@@ -144,6 +145,8 @@ type Request struct {
 	RowCount *int64
 	// Sent, unless it is zero, is the sender's monotonic clock after the client's request had arrived: see clock.Courier. It is only for a node that WantsTime.
 	Sent clock.Instant
+	// Age is that of the transaction's ticket, and Waited is how much of its budget the request has spent. Release 0.4.0 is sent neither.
+	Age, Waited time.Duration
 	Progress
 }
 
@@ -161,6 +164,7 @@ const (
 	onReplica
 	hasSent // it follows the row count
 	suspect
+	hasTicket // its age and its wait follow the time at which it was sent
 )
 
 // Progress is how far a statement got on the nodes that it has been to.
@@ -176,6 +180,8 @@ type Reply struct {
 
 	State    State
 	Warnings []*sql.Warning
+	// Waited is Request.Waited, with this node's waits. It is sent only with an Elsewhere, and not to release 0.4.0.
+	Waited time.Duration
 	Progress
 	Err       *mysql.SQLError
 	Elsewhere *base.Elsewhere
@@ -211,6 +217,10 @@ func (f frame) length(n int) frame    { return f.number(uint64(n)) }
 func (f frame) text(s string) frame   { return append(f.length(len(s)), s...) }
 func (f frame) flag(set bool) frame   { return f.number(uint64(Flags(0).With(1, set))) }
 
+func (f frame) duration(d time.Duration) frame {
+	return f.number(uint64(d.Microseconds()))
+}
+
 // reader reads them.
 type reader struct {
 	*codec.Reader
@@ -221,6 +231,8 @@ func newReader(data []byte, known *repeats) reader { return reader{codec.NewRead
 
 func (r reader) text() string { return string(r.Bytes()) }
 func (r reader) flag() bool   { return r.Uvarint() != 0 }
+
+func (r reader) duration() time.Duration { return time.Duration(r.Uvarint()) * time.Microsecond }
 
 func readList[T any](r reader, read func() T) (list []T) {
 	if n := r.Count(); n > 0 {
@@ -370,8 +382,8 @@ func (f frame) request(o *Request, known *repeats) frame {
 	if o.State != nil {
 		f = f.state(o.State, known)
 	}
-	counted := o.Counts != Counts{}
-	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(held, o.Held).With(suspect, o.Suspect).With(onReplica, o.OnReplica).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run).With(hasSent, o.Sent != 0)))
+	counted, ticketed := o.Counts != Counts{}, known != nil && o.Age > 0
+	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(held, o.Held).With(suspect, o.Suspect).With(onReplica, o.OnReplica).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run).With(hasSent, o.Sent != 0).With(hasTicket, ticketed)))
 	if counted {
 		f = f.number(o.Counts.Conditions).number(o.Counts.Errors)
 	}
@@ -380,6 +392,9 @@ func (f frame) request(o *Request, known *repeats) frame {
 	}
 	if o.Sent != 0 {
 		f = f.number(uint64(o.Sent))
+	}
+	if ticketed {
+		f = f.duration(o.Age).duration(o.Waited)
 	}
 	if o.Op != Run {
 		return append(f, byte(o.Op))
@@ -405,6 +420,9 @@ func (r reader) request() (o Request, statement []byte) {
 	}
 	if flags.Has(hasSent) {
 		o.Sent = clock.Instant(r.Uvarint())
+	}
+	if flags.Has(hasTicket) {
+		o.Age, o.Waited = r.duration(), r.duration()
 	}
 	if flags.Has(hasOp) {
 		if o.Op = Op(r.Byte()); o.Op == Run || o.Op > Ping {
@@ -433,6 +451,9 @@ func (f frame) reply(reply *Reply, known *repeats) frame {
 	switch {
 	case reply.Elsewhere != nil:
 		f = append(append(f, elsewhereTag), reply.Elsewhere.DB[:]...).text(reply.Elsewhere.Node)
+		if known != nil {
+			f = f.duration(reply.Waited)
+		}
 	case reply.Err != nil:
 		f = append(f, errorTag).sqlError(reply.Err)
 	case len(reply.Earlier) > 0:
@@ -457,6 +478,9 @@ func (r reader) reply(tag byte) (reply Reply) {
 		reply.Elsewhere = new(base.Elsewhere)
 		copy(reply.Elsewhere.DB[:], r.Take(len(reply.Elsewhere.DB)))
 		reply.Elsewhere.Node = r.text()
+		if r.known != nil {
+			reply.Waited = r.duration()
+		}
 	case errorTag:
 		reply.Err = r.sqlError()
 	case resultsTag:

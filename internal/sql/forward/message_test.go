@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
@@ -26,7 +27,7 @@ var replies = []Reply{
 		},
 	},
 	{State: State{Variables: []byte{}}, Err: &mysql.SQLError{Num: 50002, State: "40003", Message: "100%"}},
-	{State: State{Variables: []byte{}}, Elsewhere: &base.Elsewhere{DB: base.DatabaseID{1}, Node: "n"}, Progress: Progress{base.DatabaseID{2}, true}},
+	{State: State{Variables: []byte{}}, Elsewhere: &base.Elsewhere{DB: base.DatabaseID{1}, Node: "n"}, Waited: time.Second, Progress: Progress{base.DatabaseID{2}, true}},
 }
 
 func decodeReply(data []byte) (Reply, error) {
@@ -46,6 +47,16 @@ func TestRepliesSurviveTheTripButNotTruncation(t *testing.T) {
 				t.Errorf("the first %d bytes of %+v were accepted", n, want)
 			}
 		}
+	}
+}
+
+func TestOnlyAPeerOfThisReleaseIsSentTheTicket(t *testing.T) {
+	sent := Request{Op: Ping, Age: time.Minute, Waited: time.Second}
+	if got, _ := newReader(frame(nil).request(&sent, new(repeats)), new(repeats)).request(); got.Age != sent.Age || got.Waited != sent.Waited {
+		t.Errorf("it arrived as %+v", got)
+	}
+	if !bytes.Equal(frame(nil).request(&sent, nil), frame(nil).request(&Request{Op: Ping}, nil)) {
+		t.Error("release 0.4.0 would be sent fields that it cannot read")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
@@ -54,7 +55,8 @@ func (g *guest) Handle(message *forward.Request, stream func(*sqltypes.Result) e
 	case errors.Is(err, workmem.ErrExhausted):
 		return forward.Reply{Declined: err}
 	case err == nil && message.Op == forward.Run:
-		result, err = g.serve(req, message.Counts, func(batch *Result) error { return stream(&batch.Wire) })
+		result, err = g.serve(req, message, func(batch *Result) error { return stream(&batch.Wire) })
+		reply.Waited = g.bearer.Waited()
 	case message.Op == forward.Confirm:
 		if err = g.Confirm(); err != nil {
 			g.tx.abort()
@@ -83,11 +85,15 @@ func (g *guest) Handle(message *forward.Request, stream func(*sqltypes.Result) e
 	return reply
 }
 
-// serve takes the counts of the client's node, since this one may not have seen the statement before.
-func (g *guest) serve(req *Request, counts forward.Counts, stream Stream) (result *Result, err error) {
+// serve takes the counts and the ticket of the client's node, since this one may not have seen the statement before.
+func (g *guest) serve(req *Request, message *forward.Request, stream Stream) (result *Result, err error) {
+	if message.Age > 0 {
+		g.ticket = ticket.Aged(message.Age)
+	}
 	ctx := g.BeginRequest(req)
 	defer g.EndRequest()
-	req.Counts = counts
+	req.Counts = message.Counts
+	g.bearer.Spend(message.Waited)
 	if err = g.Enter(); err == nil || g.Bound() {
 		result, err = g.Run(ctx, req, stream)
 	}

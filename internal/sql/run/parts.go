@@ -89,6 +89,8 @@ func (e *Engine) addCore(s *Local, client sql.Client, busy *busyParts) {
 	evict := func(again bool) { s.process.Evict(e.log, again) }
 	s.memory = place(&busy.memory, memoryAccount{Account: place(&busy.work, *e.workMemory.NewAccount(evict)), reply: place(&busy.reply, *e.replyMemory.NewAccount(evict))})
 	s.memory.workFor(client, "")
+	s.memory.Bear(&s.bearer)
+	s.admission.Bear(&s.bearer)
 	s.template = place(&busy.template, *sql.NewContext(s.process.Context(),
 		sql.WithSession(&busy.host),
 		sql.WithMemoryManager(e.memory),

@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -44,11 +45,18 @@ func (s *Local) BeginRequest(req *Request) context.Context {
 	// A refusal for overload would cut short what is larger than a transaction.
 	s.migrates = s.migrates || st.Kind == parse.Define
 	req.Spared = req.Spared || s.migrates || s.dumping() || s.Staging() || s.locks.HoldsUpOthers()
+	s.issueTicket(st)
 	return ctx
 }
 
 // EndRequest shows the session as idle.
-func (s *Local) EndRequest() { s.process.EndStatement(s.state.GetCurrentDatabase()) }
+func (s *Local) EndRequest() {
+	if !s.tx.mode().Open() {
+		s.ticket = ticket.Ticket{}
+	}
+	s.bearer.End()
+	s.process.EndStatement(s.state.GetCurrentDatabase())
+}
 
 // Enter counts the session against the limits of its current database. Its error must not stop a transaction that has begun its work.
 func (s *Local) Enter() error { return s.countAgainst(s.state.GetCurrentDatabase()) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/prefetch"
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/bind"
@@ -94,6 +95,8 @@ type core struct {
 	memory    *memoryAccount
 	vars      *variable.Set
 	admission *quota.Seat
+	bearer    ticket.Bearer
+	ticket    ticket.Ticket // of the open transaction, between its requests
 	tracker   *workTracker
 	waits     *storeWaits
 	reads     *readObserver
@@ -196,7 +199,11 @@ func (s *Session) countAgainst(database string) error {
 	s.counted = false
 	folded := system.Fold(database)
 	s.memory.workFor(s.process.Client, folded)
-	if err := s.admission.Move(folded); err != nil {
+	err := s.admission.Move(folded)
+	if err != nil && s.access.HasGlobal(s.template, sql.PrivilegeType_Super) {
+		err = s.admission.MoveToReserve(folded)
+	}
+	if err != nil {
 		return sqlerr.DatabaseBusy.New("Database '%s' has %v; close some, or try again later", database, err)
 	}
 	s.counted, s.countedAgainst = true, database

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -209,7 +210,7 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 
 func (l *lockHost) waiter(d *storage.Database) tablelock.Waiter {
 	return tablelock.Waiter{
-		Session: l.process.Label, Timeout: l.vars.SchemaLockTimeout, Database: d.Manager().DB(), Visible: d.Manager().Source().Visible,
+		Session: l.process.Label, Bearer: &l.bearer, Timeout: l.vars.SchemaLockTimeout, Database: d.Manager().DB(), Visible: d.Manager().Source().Visible,
 		WaitsForItself: func() bool {
 			// Nobody waits for a transaction that holds nothing, and the searches of a crowd of those would stall every row lock.
 			if main := l.tx.main; main != nil && main.uses.Len() == 0 && !l.HoldsUpOthers() {
@@ -230,7 +231,7 @@ func isLocal(lock *sqlparser.LockTables) bool {
 
 func lockError(err error, table string) error {
 	switch {
-	case errors.Is(err, tablelock.ErrTimeout):
+	case errors.Is(err, tablelock.ErrTimeout), errors.Is(err, ticket.ErrExpired):
 		return sqlerr.LockTimeout.New("Lock wait timeout exceeded; try restarting transaction")
 	case errors.Is(err, tablelock.ErrDeadlock):
 		return sqlerr.Conflict.New("Deadlock found when trying to get lock; try restarting transaction")

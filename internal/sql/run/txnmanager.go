@@ -155,6 +155,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		GivesWay:     policy.Pipelined,
 		Client:       tx.hotRows.shedClient(),
 		Witnessed:    tx.arrival.Answered() || tx.unwitnessed.question != nil,
+		Bearer:       &tx.bearer,
 		LockTimeout:  tx.lockTimeout(),
 		StoreTimeout: tx.vars.StoreTimeout,
 		Stalls:       tx.waits,
@@ -272,6 +273,7 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 	tx.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
 		tx.lastCommit, tx.replayFailed, tx.callRestarts = commit, false, 0
+		tx.bearer.Committed()
 		tx.engine.counts.commits.Add(1)
 	}
 	if err == nil && tx.temporary != nil {

@@ -36,6 +36,7 @@ func (s *Local) settingsChanged() {
 	if s.tx == nil { // the session is being made
 		return
 	}
+	s.bearer.SetBudget(s.vars.LockTimeout)
 	for t := range s.tx.all {
 		t.SetLockTimeout(s.vars.LockTimeout)
 	}

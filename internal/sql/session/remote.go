@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/dolthub/vitess/go/sqltypes"
 
@@ -99,7 +100,7 @@ func (r *remote) Run(ctx context.Context, req *run.Request, stream run.Stream) (
 	if lends {
 		defer s.Locks().Lend()()
 	}
-	message := r.messageFor(req, lends)
+	message, sent := r.messageFor(req, lends), time.Now()
 	reply, involved, err := r.exchange(ctx, &message, stream)
 	if refusal, ok := errors.AsType[*forward.Refusal](err); ok {
 		if r.stale {
@@ -108,11 +109,13 @@ func (r *remote) Run(ctx context.Context, req *run.Request, stream run.Stream) (
 		return nil, refusal.Why
 	} else if err != nil {
 		lost := rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit}
+		s.Bearer().Spend(time.Since(sent)) // for all we know, it was in a queue
 		if lost.MayHaveStarted && mayCommit {
 			r.loseCommit(req, lends)
 		}
 		return nil, r.lose(err, lost)
 	}
+	s.Bearer().Spend(max(reply.Waited-message.Waited, 0))
 	return r.takeReply(req, &reply)
 }
 
@@ -129,6 +132,7 @@ func (r *remote) pingBeforeAge(ctx context.Context) error {
 func (r *remote) messageFor(req *run.Request, lends bool) forward.Request {
 	s := r.local
 	message := forward.Request{Statement: req.Statement, Args: req.Args, Describe: req.Describe, Spared: req.Spared, Held: req.MayHold, Suspect: req.Suspect, OnReplica: req.OnReplica, Counts: req.Counts, Progress: req.Progress}
+	message.Age, message.Waited = s.Bearer().Ticket().Age(), s.Bearer().Waited()
 	if r.flags.Has(forward.WantsTime) {
 		message.Sent = s.Engine().System().Clock().Now()
 	}

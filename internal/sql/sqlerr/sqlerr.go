@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/contain"
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/history"
 	"github.com/varvedb/varve/internal/sql/spill"
@@ -124,6 +125,7 @@ var engineErrors = []struct {
 	{txn.ErrShed, Conflict, "Too many transactions want the same row, so this one was rolled back; try restarting transaction after a pause. varve status names the row"},
 	{base.ErrNotCommitted, NotCommitted, "Not committed; safe to retry"},
 	{txn.ErrLockTimeout, LockTimeout, "Lock wait timeout exceeded; try restarting transaction"},
+	{ticket.ErrExpired, LockTimeout, "Lock wait timeout exceeded; try restarting transaction"},
 	{txn.ErrReadOnly, ReadOnly, "Cannot execute statement in a READ ONLY transaction"},
 	{quota.ErrOverloaded, NotCommitted, "Not committed; safe to retry after a pause"},
 	{txn.ErrUploadBacklog, OutOfResources, "The link to the store is full. The statement changed nothing; roll back, and retry after a pause"},

@@ -20,6 +20,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/roster"
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
 
@@ -85,7 +86,8 @@ const deadlockPoll = 100 * time.Millisecond
 // Waiter is the session that asks for a lock or a use.
 type Waiter struct {
 	Session lock.Label
-	Timeout time.Duration // zero means none
+	Timeout time.Duration  // zero means none
+	Bearer  *ticket.Bearer // whose budget bounds the wait too, with ticket.ErrExpired
 	// WaitsForItself follows the session's waits, through Blockers and through locks of other kinds.
 	WaitsForItself func() bool
 	Database       lock.Database // nil means one that never stops
@@ -104,7 +106,8 @@ type Manager struct {
 	locks    []*Lock                            // granted or waiting
 	waits    map[lock.Label]func() []lock.Label // by session, a function that lists the sessions in its way
 	releases atomic.Uint64                      // of granted locks
-	changed  chan struct{}                      // closed when a waiter may be able to go on; nil if none waits
+	// Those who wait for a use, of whom there may be thousands, are not woken by the end of every transaction.
+	released, releasedOrFinished event
 }
 
 // Lock is what one LOCK TABLES statement asked for.
@@ -131,7 +134,7 @@ func (m *Manager) Lock(ctx context.Context, claims Claims, w Waiter) (*Lock, err
 	m.mu.Lock()
 	m.locks = append(m.locks, l)
 	m.anyLocks.Store(true)
-	err := m.awaitLocked(ctx, w, func() []lock.Label { return m.blockersOfLockLocked(l) })
+	err := m.awaitLocked(ctx, w, &m.releasedOrFinished, func() []lock.Label { return m.blockersOfLockLocked(l) })
 	l.granted, l.since = err == nil, w.Visible()
 	m.mu.Unlock()
 	if err != nil {
@@ -167,7 +170,7 @@ func (m *Manager) Locked() bool { return m.anyLocks.Load() }
 func (m *Manager) AwaitUnlocked(ctx context.Context, own *Lock, w Waiter) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.awaitLocked(ctx, w, func() (blockers []lock.Label) {
+	return m.awaitLocked(ctx, w, &m.released, func() (blockers []lock.Label) {
 		for _, l := range m.locks {
 			if l.granted && l != own {
 				blockers = append(blockers, l.session)
@@ -208,7 +211,8 @@ func (l *Lock) Release() {
 	if l.granted {
 		m.releases.Add(1)
 	}
-	m.wakeLocked()
+	m.released.signal()
+	m.releasedOrFinished.signal()
 }
 
 // Uses is the tables that one transaction has used. The zero Uses is empty.
@@ -259,7 +263,7 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter
 	defer m.mu.Unlock()
 	met := slices.DeleteFunc(slices.Clone(u.gaveUpOn), func(l *Lock) bool { return !l.conflictsWith(c) })
 	earlier := len(met)
-	err := m.awaitLocked(ctx, w, func() (blockers []lock.Label) {
+	err := m.awaitLocked(ctx, w, &m.released, func() (blockers []lock.Label) {
 		for _, l := range m.locks {
 			if !inTheWay(l) {
 				continue
@@ -295,7 +299,7 @@ func (m *Manager) Finish(u *Uses) {
 	if m.anyLocks.Load() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.wakeLocked()
+		m.releasedOrFinished.signal()
 	}
 }
 
@@ -311,18 +315,29 @@ func (m *Manager) Exclusion() (now bool, releases uint64) {
 	return slices.ContainsFunc(m.locks, func(l *Lock) bool { return l.granted && slices.ContainsFunc(l.claims, writes) }), m.Releases()
 }
 
-func (m *Manager) wakeLocked() {
-	if m.changed != nil {
-		close(m.changed)
-		m.changed = nil
+// event wakes those who wait for it. The manager's mutex guards it.
+type event struct{ next chan struct{} }
+
+func (e *event) signal() {
+	if e.next != nil {
+		close(e.next)
+		e.next = nil
 	}
 }
 
-// awaitLocked releases the mutex while it waits for there to be no blockers.
-func (m *Manager) awaitLocked(ctx context.Context, w Waiter, blockers func() []lock.Label) error {
+func (e *event) await() <-chan struct{} {
+	if e.next == nil {
+		e.next = make(chan struct{})
+	}
+	return e.next
+}
+
+// awaitLocked releases the mutex while it waits for there to be no blockers. Only change can remove one.
+func (m *Manager) awaitLocked(ctx context.Context, w Waiter, change *event, blockers func() []lock.Label) (err error) {
 	if len(blockers()) == 0 {
 		return nil
 	}
+	ctx, leave := w.Bearer.Wait(ctx)
 	if w.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, w.Timeout, ErrTimeout)
@@ -333,23 +348,40 @@ func (m *Manager) awaitLocked(ctx context.Context, w Waiter, blockers func() []l
 	}
 	m.waits[w.Session] = blockers
 	defer delete(m.waits, w.Session)
+	// The end of a stall may wait for a turn on the processors, without the mutex. There may be new blockers after that.
+	for err == nil && len(blockers()) > 0 {
+		m.mu.Unlock()
+		endStall := base.Stall(ctx)
+		err = m.watch(ctx, w, change, blockers)
+		endStall()
+		m.mu.Lock()
+	}
+	leave()
+	if err == ErrTimeout || err == ticket.ErrExpired {
+		w.Bearer.TimedOut()
+	}
+	return err
+}
+
+// watch returns nil once it has seen no blockers.
+func (m *Manager) watch(ctx context.Context, w Waiter, change *event, blockers func() []lock.Label) error {
 	poll := time.NewTicker(deadlockPoll)
 	defer poll.Stop()
 	// The search reads one wait at a time, so it may join waits that were never there together. A deadlock lasts.
-	for cycles := 0; len(blockers()) > 0; {
-		if ctx.Err() != nil {
+	for cycles := 0; ; {
+		m.mu.Lock()
+		blocked, changed := len(blockers()) > 0, change.await()
+		m.mu.Unlock()
+		switch {
+		case !blocked:
+			return nil
+		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		} else if w.Database != nil && w.Database.Err() != nil { // the poll brings it here
+		case w.Database != nil && w.Database.Err() != nil: // the poll brings it here
 			return w.Database.Err()
-		} else if cycles > 1 {
+		case cycles > 1:
 			return ErrDeadlock
 		}
-		if m.changed == nil {
-			m.changed = make(chan struct{})
-		}
-		changed := m.changed
-		m.mu.Unlock()
-		endStall := base.Stall(ctx)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -359,8 +391,5 @@ func (m *Manager) awaitLocked(ctx context.Context, w Waiter, blockers func() []l
 				cycles = 0
 			}
 		}
-		endStall()
-		m.mu.Lock()
 	}
-	return nil
 }

@@ -98,11 +98,11 @@ func TestRunningProcedureKeepsItsDatabaseBusy(t *testing.T) {
 func TestReplayedTransactionIsToldWhenADeadlockTakesItsLock(t *testing.T) {
 	r, other := withTable(t, wire.Config{})
 	other.must("create table mutex (id int primary key)", "insert into mutex values (1)")
+	b := &actor{client: r.dial("root@/d").must("begin", "update t set v = v + 1 where id = 2"), blocked: make(chan string, 1)} // the older, so it wins
 	a := r.dial("root@/d").must("begin", "select id from t where id = 1 and v >= 0", "select id from mutex where id = 1 for update")
 	other.must("update t set v = v + 1 where id = 1")
 	a.must("update t set v = v + 1 where id = 1") // a harmless replay
 
-	b := &actor{client: r.dial("root@/d").must("begin", "update t set v = v + 1 where id = 2"), blocked: make(chan string, 1)}
 	b.step(r, other, "select id from mutex where id = 1 for update", "queues")
 	wentOn := make(chan string, 1)
 	go func() { wentOn <- a.run("update t set v = v + 1 where id = 2") }()

@@ -3,11 +3,13 @@ package workmem
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/ticket"
 )
 
 // A tenant may spread its memory over any number of sessions. So the tenant that has least is served first, and the one that has most pays.
+// Within a tenant, the oldest transaction is served first.
 
 // Tenant is whom an Account works for. Tenants are compared by all that their users have, and then by their databases.
 type Tenant struct{ User, Database string }
@@ -75,7 +77,10 @@ func (a *Account) chargeInTurn(ctx context.Context, bytes int64) bool {
 	p.mu.Lock()
 	p.arrivals++
 	w := &waiter{a, bytes, p.arrivals, make(chan struct{})}
-	p.queues[a.tenant] = append(p.queues[a.tenant], w)
+	if p.queues[a.tenant] == nil {
+		p.queues[a.tenant] = new(ticket.Queue[*waiter])
+	}
+	p.queues[a.tenant].Join(a.bearer.Ticket(), w)
 	p.serveLocked()
 	p.mu.Unlock()
 	select {
@@ -91,21 +96,20 @@ func (a *Account) chargeInTurn(ctx context.Context, bytes int64) bool {
 
 func (p *Pool) dequeueLocked(w *waiter) (found bool) {
 	tenant := w.account.tenant
-	switch i := slices.Index(p.queues[tenant], w); {
-	case i < 0:
+	queue := p.queues[tenant]
+	if queue == nil || !queue.Leave(w) {
 		return false
-	case len(p.queues[tenant]) == 1:
+	}
+	if queue.Len() == 0 {
 		delete(p.queues, tenant)
-	default:
-		p.queues[tenant] = slices.Delete(p.queues[tenant], i, i+1)
 	}
 	return true
 }
 
 func (p *Pool) firstWaiterLocked() (first *waiter) {
 	for tenant, queue := range p.queues {
-		if first == nil || cmp.Or(p.charged.compare(tenant, first.account.tenant), cmp.Compare(queue[0].arrival, first.arrival)) < 0 {
-			first = queue[0]
+		if first == nil || cmp.Or(p.charged.compare(tenant, first.account.tenant), cmp.Compare(queue.At(0).arrival, first.arrival)) < 0 {
+			first = queue.At(0)
 		}
 	}
 	return first

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/ticket"
 )
 
 const (
@@ -43,6 +45,14 @@ const (
 // ErrExhausted means that a session needs more memory than it can have.
 var ErrExhausted = errors.New("this session is the largest user of the node's working memory")
 
+// expired is the ErrExhausted of a request that has no time left to wait.
+type expired struct{}
+
+func (expired) Error() string {
+	return "the node's working memory is full, and " + ticket.ErrExpired.Error()
+}
+func (expired) Unwrap() error { return ErrExhausted }
+
 // Pool is a node's budget.
 type Pool struct {
 	bytes int64
@@ -50,7 +60,7 @@ type Pool struct {
 	mu           sync.Mutex
 	used         int64
 	charged      totals
-	queues       map[Tenant][]*waiter
+	queues       map[Tenant]*ticket.Queue[*waiter]
 	arrivals     uint64
 	members      map[*Account]bool      // all that have a tenant, and whether Thin has chosen them
 	accounts     map[*Account]time.Time // all that are charged, and when each was evicted, if it was
@@ -61,7 +71,7 @@ type Pool struct {
 
 // NewPool returns a budget of so many bytes.
 func NewPool(bytes int64) *Pool {
-	return &Pool{bytes: bytes, charged: newTotals(), queues: map[Tenant][]*waiter{}, members: map[*Account]bool{}, accounts: map[*Account]time.Time{}}
+	return &Pool{bytes: bytes, charged: newTotals(), queues: map[Tenant]*ticket.Queue[*waiter]{}, members: map[*Account]bool{}, accounts: map[*Account]time.Time{}}
 }
 
 // Bytes returns the size of the budget.
@@ -146,6 +156,7 @@ type Account struct {
 	pool   *Pool
 	evict  func(again bool)
 	tenant Tenant // changed under Pool.mu
+	bearer *ticket.Bearer
 
 	kept    int64 // beyond the statement
 	held    int64 // by the statement
@@ -165,6 +176,9 @@ type Account struct {
 // NewAccount returns an empty account. evict is called, on any goroutine, to make
 // its session give up its memory, and again if that has had no effect.
 func (p *Pool) NewAccount(evict func(again bool)) *Account { return &Account{pool: p, evict: evict} }
+
+// Bear has the account queue by b's tickets, and within its budget.
+func (a *Account) Bear(b *ticket.Bearer) { a.bearer = b }
 
 // Hold waits until the statement may hold more bytes.
 func (a *Account) Hold(ctx context.Context, bytes int64) error {
@@ -298,6 +312,8 @@ func (a *Account) acquire(ctx context.Context, bytes int64) error {
 	} else if !modest && a.charged.Load() == 0 {
 		timeout = queueTimeout
 	}
+	ctx, leave := a.bearer.Wait(ctx)
+	defer leave()
 	// One wait keeps its place in the queue, while a timer makes room.
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -324,10 +340,14 @@ func (a *Account) acquire(ctx context.Context, bytes int64) error {
 	}()
 	charged := a.chargeInTurn(ctx, bytes)
 	served <- charged
-	if !charged {
-		return context.Cause(ctx)
+	switch cause := context.Cause(ctx); {
+	case charged:
+		return nil
+	case cause == ticket.ErrExpired:
+		return expired{}
+	default:
+		return cause
 	}
-	return nil
 }
 
 // Charged returns what the account has of its pool. Any goroutine may call it.

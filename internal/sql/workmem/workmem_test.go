@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
@@ -270,4 +271,27 @@ func TestRunningStatementsCountTowardsACrowdUntilTheyFinish(t *testing.T) {
 	if first, second := pool.Thin(50*mib, 25*mib), pool.Thin(50*mib, 30*mib); !first || second {
 		t.Errorf("thinned: %v, and then %v", first, second)
 	}
+}
+
+func TestATenantsOldestTransactionIsServedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, served := workmem.NewPool(100*mib), make(chan time.Duration, 3)
+		holder := pool.NewAccount(mustNotBeEvicted(t))
+		holder.Hold(t.Context(), 60*mib)
+		for _, age := range []time.Duration{1, 3, 2} {
+			a, bearer := pool.NewAccount(mustNotBeEvicted(t)), new(ticket.Bearer)
+			bearer.Begin(ticket.Aged(age), time.Minute)
+			a.Bear(bearer)
+			go func() {
+				defer a.FinishStatement()
+				a.Hold(t.Context(), 60*mib)
+				served <- age
+			}()
+			synctest.Wait()
+		}
+		holder.FinishStatement()
+		if order := [...]time.Duration{<-served, <-served, <-served}; order != [...]time.Duration{3, 2, 1} {
+			t.Errorf("they were served in the order %v", order)
+		}
+	})
 }

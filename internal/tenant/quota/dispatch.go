@@ -92,27 +92,28 @@ func (s *Shares) awaitIdle(m Machine) time.Duration {
 
 func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
 	reviewed, worked := s.now(), m.Worked()
-	workedBefore, processors := worked, m.Processors()
+	processors := m.Processors()
 	s.beginQueue()
+	s.review(reviewed, worked, 0)
 	defer s.giveUpQueue()
-	calm := time.NewTicker(calmAfter)
-	defer calm.Stop()
+	calm, refusals := time.Tick(calmAfter), time.Tick(reviewEvery)
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-calm.C:
+		case <-calm:
 			before := worked
 			if worked = m.Worked(); !s.wasSlow() && worked-before < calmAfter*3/4 {
 				return
 			}
 		case <-s.arrived:
 			s.beginRound(roundAfter(s.awaitIdle(m), processors))
-			if now := s.now(); now-reviewed >= reviewEvery {
-				processors = m.Processors()
-				s.review(now, m.Worked()-workedBefore, processors*int((now-reviewed)/refusalEvery))
-				reviewed = now
-			}
+		case <-refusals: // which are due even if nothing arrives
+		}
+		if now := s.now(); now-reviewed >= reviewEvery {
+			processors = m.Processors()
+			s.review(now, m.Worked(), time.Duration(processors)*(now-reviewed))
+			reviewed = now
 		}
 	}
 }
@@ -130,7 +131,7 @@ func (s *Shares) beginQueue() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.saturated.Store(true)
-	s.overload = overload{deadline: maxWait}
+	s.overload.deadline = maxWait
 }
 
 // giveUpQueue lets all that are waiting run.
@@ -142,13 +143,15 @@ func (s *Shares) giveUpQueue() {
 	for s.queue.waiting > 0 {
 		s.callNextLocked(s.now(), 0)
 	}
+	s.stats.Refused += uint64(s.overload.refuse(s.overload.turnedAway.Len()))
+	s.overload = overload{work: s.overload.work}
 }
 
 func (s *Shares) wasSlow() (slow bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	slow, s.slow = s.slow, false
-	return slow || s.queue.waiting > smallPool
+	return slow || s.queue.waiting > smallPool || s.overload.turnedAway.Len() > 0
 }
 
 func (s *Shares) beginRound(length time.Duration) {
@@ -170,7 +173,7 @@ func (s *Shares) wakeDispatcher() {
 }
 
 func (s *Shares) callNextLocked(now, roundEnds time.Duration) {
-	w := s.queue.next(s.overload.shedding)
+	w := s.queue.next()
 	if w == nil {
 		return
 	}
@@ -181,9 +184,10 @@ func (s *Shares) callNextLocked(now, roundEnds time.Duration) {
 	w.called <- nil
 }
 
-func (s *Shares) review(now, work time.Duration, mostRefusals int) {
+// review takes the work done so far, and the time that all processors together have had since the last review.
+func (s *Shares) review(now, work, elapsed time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.overload.review(&s.queue, now, work)
-	s.stats.Refused += uint64(s.overload.shed(&s.queue, mostRefusals))
+	s.stats.Refused += uint64(s.overload.refuse(s.overload.refusalsIn(elapsed, now)))
 }

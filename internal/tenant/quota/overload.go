@@ -3,29 +3,37 @@ package quota
 import (
 	"errors"
 	"math"
-	"slices"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/ticket"
 )
 
 // ErrOverloaded means that a statement got no turn, and has not been run.
 var ErrOverloaded = errors.New("the node is overloaded, and the database has had its share of the processors")
 
+// An overloaded node sheds at the door. It keeps as many of a tenant's new transactions as it can begin within keptWait, and serves
+// those oldest first. A younger one is turned away as it arrives. But it is told so at a pace, since its client would come straight back.
+//
 // As in CoDel, a long queue is overload only if it stands. Its delay is measured in work
 // done, by Machine.Worked. So a pause, or a host that withholds the processors, makes nobody late.
 const (
-	// lateAfter is how long a new transaction waits before it is late. While the node is shedding, it may then be refused.
+	// lateAfter is how long a new transaction waits before it is late.
 	lateAfter = 400 * time.Millisecond
 	// patience is how long some must be late, without the queue getting a tenth shorter, before the node sheds.
 	// It ends when a client gives up: to connect again costs the node more than a transaction does.
 	patience = time.Second
-	// relief is how long, by the wall, none must be late for the shedding to end.
+	// keptWait is the time in which a new lane must drain, while the node is shedding.
+	keptWait = 50 * time.Millisecond
+	// relief is how long, by the wall, none must be turned away for the shedding to end.
 	relief = time.Second
 	// smallPool is the most sessions that a tenant can have and never be refused. They are their own limit on its backlog.
 	smallPool = 64
 	// refusalEvery paces each processor's refusals. With its BEGIN and ROLLBACK one costs a third as much as
 	// a small transaction, so without a pace a flood would leave time for little else.
 	refusalEvery = 1500 * time.Microsecond
-	// maxWait is when a late transaction is refused whatever the pace, unless clients are seen to give up sooner.
+	// Once none has been turned away for ebbAfter, the flood is ebbing. There is then time to tell the rest sooner.
+	ebbAfter, ebbRefusalEvery = 100 * time.Millisecond, 200 * time.Microsecond
+	// maxWait is when one that was turned away is refused whatever the pace, unless clients are seen to give up sooner.
 	maxWait = 10 * time.Second
 )
 
@@ -33,9 +41,10 @@ var newLanes = [...]lane{newShort, newLong}
 
 // overload decides when to refuse new transactions, and which. It does no I/O.
 type overload struct {
-	work     time.Duration // at the last review
-	shedding bool
-	lastLate time.Duration
+	work           time.Duration // at the last review
+	shedding       bool
+	turnedAway     ticket.Queue[*entrant] // by arrival; they wait only to be refused
+	lastTurnedAway time.Duration
 
 	// These are of the moment since which the queue has stood. length is zero if it has not.
 	stoodSince time.Duration
@@ -47,25 +56,22 @@ type overload struct {
 
 func (t *tenant) crowded() bool { return t.seats > smallPool }
 
-func (o *overload) waited(w *ticket) time.Duration { return o.work - w.arrivedAtWork }
+func (o *overload) waited(w *entrant) time.Duration { return o.work - w.arrivedAtWork }
 
 // noteAbandoned learns from a statement whose client has given up.
-func (o *overload) noteAbandoned(w *ticket) {
+func (o *overload) noteAbandoned(w *entrant) {
 	if waited := o.waited(w); waited > lateAfter && w.lane.isNew() && w.tenant.crowded() {
 		o.deadline = min(o.deadline, waited*3/4)
 	}
 }
 
-// late returns the oldest in a lane, if that is late.
-func (o *overload) late(t *tenant, l lane) *ticket {
-	if oldest := t.lanes[l].Front(); oldest != nil && o.waited(oldest.Value.(*ticket)) > lateAfter {
-		return oldest.Value.(*ticket)
-	}
-	return nil
+// late reports whether the first in a lane is late.
+func (o *overload) late(t *tenant, l lane) bool {
+	return t.has(l) && o.waited(t.lanes[l].At(0)) > lateAfter
 }
 
 // measure counts the transactions that could be refused, and reports whether the node is behind by lateAfter. That some are late is
-// not enough: the clients of a pool gather in whichever database is slowest, and while the newest go first the oldest are always late.
+// not enough: the clients of a pool gather in whichever database is slowest.
 func (o *overload) measure(q *queue) (length int, behind bool) {
 	var owed time.Duration
 	var lateShort, lateLong bool
@@ -73,11 +79,8 @@ func (o *overload) measure(q *queue) (length int, behind bool) {
 		if t.crowded() {
 			length += t.lanes[newShort].Len() + t.lanes[newLong].Len()
 			owed += time.Duration(t.lanes[newShort].Len()) * t.cost
-			lateShort, lateLong = lateShort || o.late(t, newShort) != nil, lateLong || o.late(t, newLong) != nil
+			lateShort, lateLong = lateShort || o.late(t, newShort), lateLong || o.late(t, newLong)
 		}
-	}
-	if o.shedding { // refusals keep the queue short
-		owed += owed / 3
 	}
 	return length, lateLong || lateShort && owed > q.charged
 }
@@ -87,15 +90,15 @@ func (o *overload) review(q *queue, now, work time.Duration) {
 	if !o.shedding {
 		o.deadline = min(o.deadline+(work-o.work)/8, maxWait)
 	}
-	q.charged = time.Duration(float64(q.charged) * math.Exp(float64(o.work-work)/float64(lateAfter)))
+	q.charged = time.Duration(float64(q.charged) * fading(work-o.work))
 	o.work = work
 	length, behind := o.measure(q)
-	if behind {
-		o.lastLate = now
+	for _, t := range q.tenants {
+		t.fade(work)
 	}
 	switch {
 	case o.shedding:
-		o.shedding, o.length = now-o.lastLate < relief, 0
+		o.shedding, o.length = now-o.lastTurnedAway < relief, 0
 	case !behind || length <= smallPool:
 		o.length = 0
 	case o.length == 0 || length < o.length*9/10:
@@ -103,26 +106,60 @@ func (o *overload) review(q *queue, now, work time.Duration) {
 	default:
 		o.shedding = o.deadline < 2*patience || work-o.stoodSince >= patience
 	}
+	if o.shedding && behind {
+		o.trim(q, now)
+	}
 }
 
-// shed refuses late transactions of the tenants that have had their share: so many, and all that are past the deadline.
-func (o *overload) shed(q *queue, most int) (refused int) {
-	if !o.shedding {
-		return 0
+// places returns how many of a lane the node would keep now. That is all of them, unless their tenant is a crowd that has had its share.
+func (o *overload) places(q *queue, t *tenant, l lane) int {
+	if !o.shedding || !l.isNew() || !t.crowded() || t.used < q.level {
+		return math.MaxInt
 	}
-	over := slices.DeleteFunc(slices.Clone(q.tenants), func(t *tenant) bool { return !t.crowded() || t.used < q.level })
-	slices.SortFunc(over, func(a, b *tenant) int { return b.waiting - a.waiting })
-	for before := -1; before < refused; {
-		before = refused
-		for _, t := range over {
-			for _, l := range newLanes {
-				if w := o.late(t, l); w != nil && (refused < most || o.waited(w) > o.deadline) {
-					q.remove(w)
-					w.called <- ErrOverloaded
-					refused++
-				}
+	t.fade(o.work)
+	return max(int(t.begun[l]*float64(keptWait)/float64(lateAfter)), 1)
+}
+
+// turnsAway takes an entrant that has just arrived, if there is no place for it in its lane.
+func (o *overload) turnsAway(q *queue, w *entrant, now time.Duration) bool {
+	if !o.shedding || w.tenant.lanes[w.lane].Ahead(w.ticket) < o.places(q, w.tenant, w.lane) {
+		return false
+	}
+	o.turnAway(w, now)
+	return true
+}
+
+func (o *overload) turnAway(w *entrant, now time.Duration) {
+	w.in, o.lastTurnedAway = &o.turnedAway, now
+	w.in.Join(ticket.Ticket{}, w)
+}
+
+// trim turns away the excess that had queued before the shedding began. It empties no lane, so the order of tenants stays as it is.
+func (o *overload) trim(q *queue, now time.Duration) {
+	for _, t := range q.tenants {
+		for _, l := range newLanes {
+			for _, w := range t.lanes[l].Cut(o.places(q, t, l)) {
+				q.noteLeft(w)
+				o.turnAway(w, now)
 			}
 		}
+	}
+}
+
+// refusalsIn returns how many refusals the pace allows, in so much of all processors' time.
+func (o *overload) refusalsIn(elapsed, now time.Duration) int {
+	if now-o.lastTurnedAway >= ebbAfter {
+		return int(elapsed / ebbRefusalEvery)
+	}
+	return int(elapsed / refusalEvery)
+}
+
+// refuse tells those who have been turned away: so many, and all that are past the deadline.
+func (o *overload) refuse(most int) (refused int) {
+	for ; o.turnedAway.Len() > 0 && (refused < most || o.waited(o.turnedAway.At(0)) > o.deadline); refused++ {
+		w := o.turnedAway.Take(0)
+		w.in = nil
+		w.called <- ErrOverloaded
 	}
 	return refused
 }

@@ -2,8 +2,10 @@ package quota
 
 import (
 	"container/heap"
-	"container/list"
+	"math"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/ticket"
 )
 
 // The queue decides who is next, and does no I/O. Between tenants it is start-time fair
@@ -14,6 +16,7 @@ import (
 //
 // In each pair what has begun goes before what has not. So under overload the
 // backlog gathers in the two new lanes, where it has cost nothing, and can be refused.
+// Within a lane the oldest goes first: see Seat.ticketLocked.
 type lane int
 
 const (
@@ -43,21 +46,23 @@ const (
 
 func (l lane) isNew() bool { return l == newShort || l == newLong }
 
-// ticket is a statement's place in the queue.
-type ticket struct {
+// entrant is a statement's place in the queue.
+type entrant struct {
 	seat            *Seat
 	tenant          *tenant
 	lane            lane
 	young, foreseen bool // of a yielded one
 	arrived         time.Duration
 	arrivedAtWork   time.Duration // by Machine.Worked
-	place           *list.Element // nil once it has left
-	called          chan error    // gets nil for a turn, or ErrOverloaded
+	ticket          ticket.Ticket
+	in              *ticket.Queue[*entrant] // its lane, or overload.turnedAway; nil once it has left
+	called          chan error              // gets nil for a turn, or ErrOverloaded
+	timer           *time.Timer             // stopped, unless it waits with a limit
 }
 
 // backlog is a tenant's part of the queue.
 type backlog struct {
-	lanes           [lanes]list.List // of *ticket, oldest first
+	lanes           [lanes]ticket.Queue[*entrant]
 	waiting         int
 	young, foreseen int // how many of those are
 	longShapes      map[uint64]bool
@@ -66,7 +71,9 @@ type backlog struct {
 	shortLead time.Duration // how far the short lanes are ahead of their share
 	cost      time.Duration // a moving average of what it is charged for each new transaction
 	passes    int
-	index     int // in queue.tenants, if any is waiting
+	begun     [lanes]float64 // how many turns each lane has had, in about the last lateAfter of work
+	fadedAt   time.Duration  // the work that had been done when begun last faded
+	index     int            // in queue.tenants, if any is waiting
 }
 
 type queue struct {
@@ -78,13 +85,14 @@ type queue struct {
 	charged time.Duration
 }
 
-func (q *queue) add(w *ticket) {
+func (q *queue) add(w *entrant) {
 	t := w.tenant
 	if t.waiting == 0 {
 		q.bringLevel(t)
 		heap.Push(&q.tenants, t)
 	}
-	w.place = t.lanes[w.lane].PushBack(w)
+	w.in = &t.lanes[w.lane]
+	w.in.Join(w.ticket, w)
 	q.count(w, 1)
 }
 
@@ -108,17 +116,17 @@ func (q *queue) isAhead(t *tenant) bool {
 	return t.used > q.tenants[0].used+walkInLead || t.shortLead > 0 && (t.has(yielded) || t.has(newLong))
 }
 
-func (q *queue) remove(w *ticket) {
+// noteLeft follows an entrant's removal from its lane.
+func (q *queue) noteLeft(w *entrant) {
 	t := w.tenant
-	t.lanes[w.lane].Remove(w.place)
-	w.place = nil
+	w.in = nil
 	q.count(w, -1)
 	if t.waiting == 0 {
 		heap.Remove(&q.tenants, t.index)
 	}
 }
 
-func (q *queue) count(w *ticket, change int) {
+func (q *queue) count(w *entrant, change int) {
 	q.waiting += change
 	w.tenant.waiting += change
 	if w.young {
@@ -129,9 +137,8 @@ func (q *queue) count(w *ticket, change int) {
 	}
 }
 
-// next removes the statement whose turn it is, if there is any. While the node is shedding, the newest of a
-// crowd goes first. The oldest are about to be refused, and otherwise all would wait for almost that long.
-func (q *queue) next(shedding bool) *ticket {
+// next removes the statement whose turn it is, if there is any.
+func (q *queue) next() *entrant {
 	if q.waiting == 0 {
 		return nil
 	}
@@ -139,12 +146,8 @@ func (q *queue) next(shedding bool) *ticket {
 	q.level = max(q.level, t.used)
 	lane := t.nextLane()
 	t.noteCalled(lane)
-	place := t.lanes[lane].Front()
-	if shedding && t.crowded() && lane.isNew() {
-		place = t.lanes[lane].Back()
-	}
-	w := place.Value.(*ticket)
-	q.remove(w)
+	w := t.lanes[lane].Take(0)
+	q.noteLeft(w)
 	return w
 }
 
@@ -152,6 +155,7 @@ func (b *backlog) has(l lane) bool { return b.lanes[l].Len() > 0 }
 
 func (b *backlog) noteCalled(l lane) {
 	b.passes++
+	b.begun[l]++
 	if l == newShort || !b.has(newShort) {
 		b.passes = 0
 	}
@@ -159,6 +163,20 @@ func (b *backlog) noteCalled(l lane) {
 		b.cost -= b.cost / costSamples
 	}
 }
+
+// fade forgets the turns that were had long before so much work had been done.
+func (b *backlog) fade(work time.Duration) {
+	if work == b.fadedAt {
+		return
+	}
+	for l := range b.begun {
+		b.begun[l] *= fading(work - b.fadedAt)
+	}
+	b.fadedAt = work
+}
+
+// fading is the weight that a moving sum gives to what came before so much work.
+func fading(work time.Duration) float64 { return math.Exp(-float64(work) / float64(lateAfter)) }
 
 func (b *backlog) nextLane() lane {
 	short, long := admitted, yielded

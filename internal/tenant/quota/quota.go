@@ -9,6 +9,7 @@
 // Invariants:
 //   - Turns are not counted, so a statement that blocks in its turn, for any reason, holds up no other.
 //   - Only a Refusable statement is refused, and only before it has run or, on probation, before it has had an effect.
+//   - No transaction is turned away unless an older one of its tenant is waiting.
 package quota
 
 import (
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/spinlock"
+	"github.com/varvedb/varve/internal/base/ticket"
 )
 
 // ErrFull means that a tenant has all the sessions that it may.
@@ -32,10 +34,10 @@ type Limits struct {
 // Shares is a node's tenants: each database that is some session's current one,
 // and "" for the sessions that have none.
 type Shares struct {
-	limits  Limits
-	started time.Time
-	arrived chan struct{} // wakes the dispatcher
-	tickets sync.Pool
+	limits   Limits
+	started  time.Time
+	arrived  chan struct{} // wakes the dispatcher
+	entrants sync.Pool
 
 	// These two are all that a statement touches while there are processors to spare. They seldom change.
 	saturated atomic.Bool // changes under mu
@@ -70,7 +72,11 @@ type Stats struct {
 // New returns Shares that hold back no statement until Dispatch runs.
 func New(limits Limits) *Shares {
 	s := &Shares{limits: limits, started: time.Now().Add(-1), arrived: make(chan struct{}, 1), tenants: map[string]*tenant{}}
-	s.tickets.New = func() any { return &ticket{called: make(chan error, 1)} }
+	s.entrants.New = func() any {
+		w := &entrant{called: make(chan error, 1), timer: time.NewTimer(time.Hour)}
+		w.timer.Stop()
+		return w
+	}
 	return s
 }
 
@@ -81,7 +87,7 @@ func (s *Shares) now() time.Duration { return time.Since(s.started) }
 func (s *Shares) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stats.Waiting = s.queue.waiting
+	s.stats.Waiting = s.queue.waiting + s.overload.turnedAway.Len()
 	return s.stats
 }
 
@@ -89,6 +95,7 @@ func (s *Shares) Stats() Stats {
 type Seat struct {
 	shares *Shares
 	tenant *tenant
+	bearer *ticket.Bearer
 	usage
 }
 
@@ -100,8 +107,19 @@ func (s *Shares) NewSeat() *Seat {
 	return seat
 }
 
+// Bear has the seat's statements queue by b's tickets, and within its budget. It must come before the first of them.
+func (s *Seat) Bear(b *ticket.Bearer) { s.bearer = b }
+
 // Move gives the seat to another tenant, unless that is full.
-func (s *Seat) Move(name string) error {
+func (s *Seat) Move(name string) error { return s.move(name, 0) }
+
+// reservedSeats is how many more than its limit a tenant may have, for administrators.
+const reservedSeats = 8
+
+// MoveToReserve is Move for an administrator, who must be able to see why a tenant is full.
+func (s *Seat) MoveToReserve(name string) error { return s.move(name, reservedSeats) }
+
+func (s *Seat) move(name string, beyond int) error {
 	if s.tenant != nil && s.tenant.name == name {
 		return nil
 	}
@@ -113,7 +131,7 @@ func (s *Seat) Move(name string) error {
 		t = &tenant{name: name}
 		all.tenants[name] = t
 	}
-	if name != "" && all.limits.Sessions > 0 && t.seats >= all.limits.Sessions {
+	if name != "" && all.limits.Sessions > 0 && t.seats >= all.limits.Sessions+beyond {
 		return fmt.Errorf("%w: the limit is %d", ErrFull, all.limits.Sessions)
 	}
 	s.vacateLocked()

@@ -16,7 +16,7 @@ func Overwhelm(ctx context.Context, s *Shares) {
 			}
 			s.mu.Lock()
 			for s.queue.waiting > 0 {
-				if w := s.queue.next(false); w.lane.isNew() && ctx.Err() == nil {
+				if w := s.queue.next(); w.lane.isNew() && ctx.Err() == nil {
 					w.called <- ErrOverloaded
 				} else {
 					w.called <- nil

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
 
@@ -24,6 +25,8 @@ const (
 	ended = spared + 1
 	// yieldsPerLook spares most calls of Yield a reading of the clock.
 	yieldsPerLook = 32
+	// seniorTurns is more than most transactions have statements.
+	seniorTurns = 32
 	// longBacklog is about as many short statements as a round takes.
 	longBacklog = 16
 )
@@ -63,14 +66,17 @@ type usage struct {
 	urgency atomic.Pointer[lock.Urgency]
 
 	// Shares.mu guards the rest.
-	shape     uint64        // zero if it began before the processors were saturated
-	slices    int           // how often it has yielded
-	foreseen  bool          // it has waited as a new long statement
-	probation bool          // see earlyYields
-	roundEnds time.Duration // until when it may pass its turn on
+	shape      uint64 // zero if it began before the processors were saturated
+	slices     int    // how often it has yielded
+	foreseen   bool   // it has waited as a new long statement
+	probation  bool   // see earlyYields
+	lastTicket ticket.Ticket
+	turns      int           // that it has queued for with lastTicket
+	roundEnds  time.Duration // until when it may pass its turn on
 }
 
-// Begin waits for a statement's turn, if the processors are saturated. End must follow, unless it fails.
+// Begin waits for a statement's turn, if the processors are saturated. That wait, and no later one, is charged to the
+// request's budget, and fails with ticket.ErrExpired when that is spent. End must follow, unless it fails.
 func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error {
 	all := s.shares
 	s.yields.Store(0)
@@ -96,7 +102,8 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 		s.beginSlice(now)
 		return nil
 	}
-	err := s.waitAndUnlock(ctx, lane, now)
+	err := s.waitAndUnlock(ctx, lane, now, s.bearer.Left())
+	s.bearer.Spend(all.now() - now)
 	if err != nil {
 		s.yields.Store(ended)
 	}
@@ -155,7 +162,7 @@ func (s *Seat) Yield(ctx context.Context) error {
 		return nil
 	}
 	s.chargeLocked(now)
-	err := s.waitAndUnlock(ctx, s.nextLaneLocked(hasTurn), now)
+	err := s.waitAndUnlock(ctx, s.nextLaneLocked(hasTurn), now, ticket.Unlimited)
 	if err == ErrOverloaded {
 		s.refused.Store(true)
 	}
@@ -183,38 +190,80 @@ func (s *Seat) nextLaneLocked(hadTurn bool) lane {
 	return yielded
 }
 
-func (s *Seat) waitAndUnlock(ctx context.Context, lane lane, now time.Duration) error {
+func (s *Seat) waitAndUnlock(ctx context.Context, lane lane, now, limit time.Duration) error {
 	all := s.shares
 	if !all.saturated.Load() {
 		all.mu.Unlock()
 		return nil
 	}
-	w := all.tickets.Get().(*ticket)
-	*w = ticket{seat: s, tenant: s.tenant, lane: lane, arrived: now, arrivedAtWork: all.overload.work, called: w.called}
+	w := all.entrants.Get().(*entrant)
+	*w = entrant{seat: s, tenant: s.tenant, lane: lane, arrived: now, arrivedAtWork: all.overload.work, called: w.called, timer: w.timer}
+	w.ticket = s.ticketLocked(lane)
 	w.young = lane == yielded && s.slices < youngSlices
 	w.foreseen = w.young && s.foreseen
 	s.since.Store(0)
-	all.queue.add(w)
+	if !all.overload.turnsAway(&all.queue, w, now) {
+		all.queue.add(w)
+	}
 	s.passOnLocked(now)
 	all.mu.Unlock()
 	all.wakeDispatcher()
 
+	err := all.await(ctx, w, limit)
+	if err == nil {
+		s.beginSlice(all.now())
+	}
+	return err
+}
+
+// ticketLocked returns the seat's place in a lane. A transaction goes first by its age, since it may hold rows that many wait for.
+// But a few long ones would then take every turn. So after seniorTurns it queues as a newcomer, and long statements go round.
+func (s *Seat) ticketLocked(lane lane) ticket.Ticket {
+	t := s.bearer.Ticket()
+	if t != s.lastTicket {
+		s.lastTicket, s.turns = t, 0
+	}
+	s.turns++
+	if lane == yielded || lane == admitted && s.turns > seniorTurns {
+		return ticket.New()
+	}
+	return t
+}
+
+// await returns once w has left the queue.
+func (s *Shares) await(ctx context.Context, w *entrant, limit time.Duration) error {
+	defer s.entrants.Put(w)
+	var expired <-chan time.Time
+	if limit != ticket.Unlimited {
+		w.timer.Reset(limit)
+		defer w.timer.Stop()
+		expired = w.timer.C
+	}
 	select {
 	case err := <-w.called:
-		all.tickets.Put(w)
-		if err == nil {
-			s.beginSlice(all.now())
-		}
 		return err
+	case <-expired:
 	case <-ctx.Done():
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		if w.place != nil {
-			all.queue.remove(w)
-			all.overload.noteAbandoned(w)
-		}
-		return ctx.Err()
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.in == nil {
+		return <-w.called
+	}
+	w.in.Leave(w)
+	turnedAway := w.in == &s.overload.turnedAway
+	if !turnedAway {
+		s.queue.noteLeft(w)
+	}
+	switch {
+	case ctx.Err() != nil:
+		s.overload.noteAbandoned(w)
+		return ctx.Err()
+	case turnedAway:
+		s.stats.Refused++
+		return ErrOverloaded
+	}
+	return ticket.ErrExpired
 }
 
 func (s *Seat) beginSlice(now time.Duration) {
@@ -302,7 +351,7 @@ func (s *Seat) Rejoin() {
 	} else {
 		s.beginProbationLocked()
 	}
-	s.waitAndUnlock(context.Background(), admitted, now) // which cannot fail
+	s.waitAndUnlock(context.Background(), admitted, now, ticket.Unlimited) // which cannot fail
 }
 
 // chargeLocked stops timing the statement, and makes its tenant pay.

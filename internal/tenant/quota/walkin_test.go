@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/ticket"
 )
 
 // crowdedNode has a queue, and no dispatcher.
@@ -84,6 +86,33 @@ func TestTenantsShareAlikeWhateverTheLengthOfTheirTransactions(t *testing.T) {
 		short.after(0)
 		if l, s := statements*len(long.after(5*time.Second).waits), len(short.after(0).waits); l > 2*s || s > 2*l {
 			n.Errorf("%d statements were of long transactions, and %d of short", l, s)
+		}
+	})
+}
+
+func TestAnOpenTransactionGoesFirstByItsAgeUntilItProvesLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shares := New(Limits{})
+		callNext, relieve := Saturate(shares)
+		defer relieve()
+		called, elder := make(chan *Seat, 2), new(ticket.Bearer)
+		seats := seatsOf(t, shares, "d", 2)
+		elder.Begin(ticket.Aged(time.Second), time.Hour)
+		seats[1].Bear(elder)
+		for turn := range seniorTurns + 1 {
+			for _, seat := range seats {
+				go func() {
+					seat.Begin(t.Context(), cost(0), Admitted)
+					called <- seat
+				}()
+				synctest.Wait()
+			}
+			callNext()
+			if first := <-called; (first == seats[1]) != (turn < seniorTurns) {
+				t.Errorf("the order is wrong in turn %d", turn)
+			}
+			callNext()
+			<-called
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
@@ -73,10 +74,10 @@ func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error
 	if r.NoWait && s.HasLeaderIn(span) {
 		return lock.ErrLocked
 	}
-	r.Follows, r.Jumps, r.Brief = s.mayFollow(r), s.holdsUpChain(r), s.isBrief()
-	if err := s.noteLock(ctx, r); err != nil {
+	if err := s.arrive(ctx, r); err != nil {
 		return err
 	}
+	r.Follows, r.Jumps, r.Brief = s.mayFollow(r), s.holdsUpChain(r), s.isBrief()
 	if r.Temporary && s.statement.Final { // it may be a procedure that has committed, whose failure would leave its client in doubt
 		s.locks.Insist()
 	}
@@ -115,6 +116,14 @@ func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error
 		return s.acquireOrShed(ctx, r)
 	}
 	return s.acquireOrDefer(ctx, r)
+}
+
+// arrive comes before a request for a lock, other than a soft one. The transaction may have to wait at a gate, or be turned away.
+func (s *Scheduler) arrive(ctx context.Context, r lock.Request) error {
+	if err := s.noteLock(ctx, r); err != nil || r.NoWait {
+		return err
+	}
+	return s.awaitGateToLock(ctx, r)
 }
 
 // Secure makes Explicit a write's lock, which may have been put off or lost. Locks that were put off are taken first, so that
@@ -157,31 +166,57 @@ func (s *Scheduler) Outwait(ctx context.Context, span kv.Span, timeout time.Dura
 // SetLockTimeout changes the option of that name.
 func (s *Scheduler) SetLockTimeout(timeout time.Duration) { s.opts.LockTimeout = timeout }
 
-// lockTimeout returns how long the next wait may take. As in MySQL, each lock has the whole timeout. But MySQL has no
-// admission and no restarts, so a statement must not get the timeout again for each of those.
+// lockTimeout returns how long the next wait may take, or zero if it has no limit.
 func (s *Scheduler) lockTimeout() time.Duration {
-	return max(s.opts.LockTimeout-s.lostWait, s.opts.LockTimeout/16)
+	left := s.opts.Bearer.Left()
+	if left == ticket.Unlimited {
+		return s.opts.LockTimeout
+	}
+	return max(min(left, cmp.Or(s.opts.LockTimeout, left)), time.Nanosecond)
 }
 
-// loseWaits says that the running statement is to ask for its locks from the start.
-func (s *Scheduler) loseWaits() { s.lostWait = s.Waited() - s.answeredWait }
+// beginWait comes before each wait in a queue. The wait is charged to the request's budget when end is called.
+func (s *Scheduler) beginWait(span kv.Span) (end func()) {
+	queues, before := s.opts.Queues, s.Waited()
+	if queues != nil {
+		queues.StallBegan()
+	}
+	return func() {
+		waited := s.Waited() - before
+		s.opts.Bearer.Spend(waited)
+		s.noteWait(span, waited)
+		if queues != nil {
+			queues.StallEnded()
+		}
+	}
+}
 
 func (s *Scheduler) acquire(ctx context.Context, r lock.Request) error {
-	if s.locks.Count() == 0 && !r.NoWait {
-		return s.await(ctx, r, s.acquireFirst)
+	first := s.locks.Count() == 0
+	if err := s.await(ctx, r, s.locks.Acquire); err != nil || !first || r.NoWait || s.closedGate(r.Span, false) == nil {
+		return err
+	}
+	// The row has got a gate meanwhile. The whole of the rush that caused that is in these
+	// queues, and would have to thrash its way out. So each hands its first lock on, and goes to the gate.
+	s.locks.Release(lock.Firm)
+	if err := s.awaitGateToLock(ctx, r); err != nil {
+		return err
 	}
 	return s.await(ctx, r, s.locks.Acquire)
 }
 
 func (s *Scheduler) await(ctx context.Context, r lock.Request, acquire func(context.Context, lock.Request) error) error {
-	if queues := s.opts.Queues; queues != nil {
-		queues.StallBegan()
-		defer queues.StallEnded()
-	}
-	r.Timeout, r.Tangled = cmp.Or(r.Timeout, s.lockTimeout()), func() { s.complain(tangleTrouble) }
-	waited := s.locks.Waited()
+	// A restart releases every lock, and a client that has asked for one must hear of that.
+	mayHide := !s.askedForLocks || s.Pipelined()
+	r.Timeout, r.Replayable = cmp.Or(r.Timeout, s.lockTimeout()), mayHide && !s.statement.Final
+	r.Waits = func(theirs *kv.Span) { s.noteWaitFor(r.Span, theirs) }
+	end := s.beginWait(r.Span)
 	err := acquire(ctx, r)
-	s.noteWait(r.Span, s.locks.Waited()-waited)
+	s.shared.gates.setBlocked(&s.admission, false)
+	end()
+	if errors.Is(err, lock.ErrTimeout) && r.Grip != lock.Soft {
+		s.opts.Bearer.TimedOut()
+	}
 	if !errors.Is(err, lock.ErrDeadlock) {
 		return err
 	}
@@ -190,8 +225,6 @@ func (s *Scheduler) await(ctx context.Context, r lock.Request, acquire func(cont
 		return err
 	}
 	s.deadlocked = true
-	// The restart releases every lock, and a client that has asked for one must hear of that.
-	mayHide := !s.askedForLocks || s.Pipelined()
 	if mayHide && len(s.locks.Lost()) > 0 || errors.Is(err, lock.ErrYield) {
 		return ErrConflict // the order of the client's statements is not at fault
 	}

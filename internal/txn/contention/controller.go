@@ -11,7 +11,7 @@ type Controller struct {
 	locks      lock.Table
 	turnstiles lock.Table
 	heat       heat
-	admission  admission
+	gates      gates
 	hotRows    hotRows
 	keyWaits   keyWaits
 
@@ -19,14 +19,14 @@ type Controller struct {
 	predictions atomic.Uint64
 }
 
-// Init must come before any other use. Admission control calls commits to learn how many transactions have been appended.
-func (c *Controller) Init(d lock.Database, commits func() uint64) {
-	c.locks.Database, c.turnstiles.Database, c.admission.commits = d, d, commits
+// Init must come before any other use.
+func (c *Controller) Init(d lock.Database) {
+	c.locks.Database, c.turnstiles.Database, c.gates.climate = d, d, &c.hotRows.climate
 }
 
 // Hurry lets the statements that have these urgencies pass all others, until calm is called.
 func (c *Controller) Hurry(urgencies []*lock.Urgency) (calm func()) {
-	defer c.admission.admitHolding()
+	defer c.gates.admitUrgent()
 	return c.locks.Hurry(urgencies)
 }
 
@@ -36,12 +36,12 @@ func (c *Controller) AdvanceUrgent() { c.locks.AdvanceUrgent() }
 // Stats counts what a database's schedulers have done.
 type Stats struct {
 	HeldBack    uint64 // transactions that had to wait to be admitted
-	Shed        uint64 // transactions that were turned away from a hot row
+	Shed        uint64 // transactions that were turned away from a hot row, or from a gate
 	Predictions uint64 // keys that were handed on before they were written
 	Locks       lock.Stats
 }
 
 // Stats returns the current counts.
 func (c *Controller) Stats() Stats {
-	return Stats{HeldBack: c.admission.waited(), Shed: c.hotRows.shed.Load(), Predictions: c.predictions.Load(), Locks: c.locks.Stats()}
+	return Stats{HeldBack: c.gates.heldBack.Load(), Shed: c.hotRows.shed.Load() + c.gates.refused.Load(), Predictions: c.predictions.Load(), Locks: c.locks.Stats()}
 }

@@ -2,7 +2,6 @@ package contention
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"time"
 
@@ -58,9 +57,6 @@ func (s *Scheduler) Idle() {
 		s.locks.Soften(min(minGrace<<min(s.restarts, 16), maxReadGrace))
 	}
 	s.retrying = false
-	if s.locks != nil {
-		s.answeredWait, s.lostWait = s.Waited(), 0
-	}
 }
 
 // Overruled reports whether a writer has taken a temporary lock rather than time out. A further attempt would hold up writers for as long.
@@ -73,7 +69,6 @@ func (s *Scheduler) Restart() {
 	if s.locks == nil {
 		return
 	}
-	s.loseWaits()
 	s.leaveTurnstile()
 	s.assignBlame()
 	s.drawOutline()
@@ -135,13 +130,4 @@ func (s *Scheduler) drawOutline() {
 		}
 	}
 	slices.SortFunc(s.outline, func(a, b lock.Request) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
-}
-
-func (s *Scheduler) lockOutline(ctx context.Context) error {
-	for _, r := range s.outline {
-		if err := s.acquire(ctx, r); err != nil {
-			return err
-		}
-	}
-	return nil
 }

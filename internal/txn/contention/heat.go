@@ -164,6 +164,11 @@ func (s *Scheduler) lockSoftly(ctx context.Context, span kv.Span, hot bool) (wai
 		r.Mode, r.Grace, r.HolderTimeout = lock.Exclusive, r.HolderTimeout, gracesToWait*r.HolderTimeout
 	}
 	r.Follows = s.mayFollow(r) && !s.opts.LockedReads // the guess may be wrong, and then the read must be durable
+	if hot {
+		if err := s.awaitGateToLock(ctx, r); err != nil {
+			return true, err
+		}
+	}
 	if hot && s.opts.LockedReads {
 		r.HolderTimeout = turnstileTimeout
 		if err := s.passTurnstile(ctx, span); err != nil {

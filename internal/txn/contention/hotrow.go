@@ -110,6 +110,7 @@ type arrival struct {
 	lock.Queue
 	gap         int // see Client.gap
 	connections int
+	budget      time.Duration // how long it may wait
 	expendable  bool
 	storeBound  bool
 	recovering  bool // from an outage
@@ -134,7 +135,12 @@ func (h *hotRow) admit(now time.Time, a arrival) bool {
 	if full || h.refusal == nil && a.watched() {
 		h.lastLong = now
 	}
-	return !a.expendable || !full && !h.tooSoonLocked(now, a)
+	return !a.expendable || !full && !h.tooSoonLocked(now, a) && !h.overBoundLocked(a)
+}
+
+// overBoundLocked reports whether the queue would take most of the arrival's budget to drain.
+func (h *hotRow) overBoundLocked(a arrival) bool {
+	return h.standingLocked() && !a.recovering && a.Waiters >= queueBound(h.perSecond, a.budget-a.budget/4)
 }
 
 // tooSoonLocked keeps the last place in a store-bound queue shut for the first half of the holder's wait. At an overloaded
@@ -260,6 +266,10 @@ func (h *hotRow) verdict(a arrival) verdict {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	v := verdict{refusal: h.refusal}
+	if h.refusal == nil && h.overBoundLocked(a) {
+		h.interval = maxShedInterval // nothing says that these clients have other work, so they may come straight back
+		return verdict{refusal: &Refusal{key: h.key, StoreBound: a.storeBound}}
+	}
 	if h.refusal != nil && !h.trimmed {
 		v.places, h.trimmed = trimSlack*h.limitLocked(a), true
 	}

@@ -297,14 +297,10 @@ func (s *Scheduler) AwaitLeaders(ctx context.Context) error {
 	if err != nil || len(inheritances) == 0 {
 		return err
 	}
-	if queues := s.opts.Queues; queues != nil {
-		queues.StallBegan()
-		defer queues.StallEnded()
-	}
 	for _, in := range inheritances {
-		waited := s.locks.Waited()
+		end := s.beginWait(in.Span)
 		err := s.locks.AwaitLeaders(ctx, in.Span, s.lockTimeout())
-		s.noteWait(in.Span, s.locks.Waited()-waited)
+		end()
 		if errors.Is(err, lock.ErrYield) {
 			s.deadlocked = true
 			return ErrConflict

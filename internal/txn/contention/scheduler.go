@@ -13,7 +13,7 @@
 //	pipeline.go   releases a lock early, at the end of the statement that wrote the row
 //	predict.go    releases it earlier still, with a predicted value
 //	risk.go       does both in doubtful cases too, while a queue is long
-//	admission.go  admission control, which bounds the open transactions while they thrash
+//	gate.go       admission control, which bounds the open transactions on rows where they thrash, with troubled.go
 //	shed.go       load shedding at a hot row, with hotrow.go, storebound.go and client.go
 //	giveway.go    releases locks rather than hold them through an upload or a wait for memory
 //
@@ -39,6 +39,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
@@ -81,6 +82,7 @@ type Options struct {
 	Restarts    int
 	Extrapolate Extrapolator
 	Client      *Client
+	Bearer      *ticket.Bearer
 	LockTimeout time.Duration
 	Queues      base.StallObserver
 	LockWaits   *LockWaits
@@ -110,12 +112,7 @@ type Scheduler struct {
 
 	pipeline *pipeline // nil unless it may lead and follow
 
-	admitted      bool // it has waited for a ticket, which it does only once
-	ticket        ticket
-	admissionWait time.Duration
-
-	answeredWait time.Duration // Waited, when its client was last answered
-	lostWait     time.Duration // see lockTimeout
+	admission admission
 
 	shedAtWrite rejection // it has read this row without queueing, and may not write it
 
@@ -146,7 +143,7 @@ func (s *Scheduler) Begin(shared *Controller, txn Transaction, opts Options) {
 	if opts.ReadOnly {
 		return
 	}
-	s.locks = shared.locks.NewOwner()
+	s.locks = shared.locks.NewOwner(opts.Bearer.Ticket())
 	s.locks.SetLabel(opts.Label)
 	if opts.Pipelined && !opts.OneShot {
 		s.pipeline = new(pipeline)
@@ -165,12 +162,12 @@ func (s *Scheduler) ParentMustYield() bool { return s.parent != nil && s.parent.
 
 // AwaitStart comes before an attempt takes its first snapshot.
 func (s *Scheduler) AwaitStart(ctx context.Context) error {
-	if s.needsAdmission() && s.locks.Count() == 0 {
-		if err := s.awaitAdmission(ctx); err != nil {
+	for _, r := range s.outline {
+		if err := s.acquire(ctx, r); err != nil {
 			return err
 		}
 	}
-	return s.lockOutline(ctx)
+	return nil
 }
 
 // Optimistic reports whether the transaction is putting off its locks. It should then run on to
@@ -212,7 +209,7 @@ func (s *Scheduler) Stall(upload bool) bool {
 func (s *Scheduler) Resume() { s.locks.Resume() }
 
 // Waited returns the time that the transaction has spent waiting for locks and for admission.
-func (s *Scheduler) Waited() time.Duration { return s.admissionWait + s.locks.Waited() }
+func (s *Scheduler) Waited() time.Duration { return s.admission.waited + s.locks.Waited() }
 
 // ReleaseLocks gives up all locks, even those kept from earlier attempts.
 func (s *Scheduler) ReleaseLocks() {
@@ -237,9 +234,9 @@ func (s *Scheduler) End(appended bool) {
 	s.ReleaseLocks()
 	failed := !appended && (s.restarts > 0 || s.stale() && (s.txn.Wrote() || s.requests > 0))
 	if failed {
-		s.complain(failureTrouble)
+		s.noteFailure()
 	}
-	s.shared.admission.leave(s.ticket)
+	s.shared.gates.leave(&s.admission, appended)
 	if s.optimism != nil {
 		// One that was rolled back before its replay has shown nothing.
 		s.optimism.learn(appended && (s.restarts > 0 || s.rebased), !appended && s.restarts > 0)

@@ -26,8 +26,10 @@ import (
 //   - It has many of the connections, and they are shared with other work.
 //   - Once shedding has begun, the connections that it frees do go on to other work.
 //
-// A transaction is turned away as it arrives, or from the back of the queue as shedding begins. Either way
-// it is waiting for a lock in one of its client's statements, and so has appended nothing.
+// Whatever the evidence, a transaction is also turned away from a standing queue that would outlast its budget. It would only time out there.
+//
+// The oldest transaction that wants a row is never turned away. Another is turned away as it arrives, or from the back of the queue
+// as shedding begins. Either way it is waiting for a lock in one of its client's statements, and so has appended nothing.
 
 // ErrShed means that the transaction was turned away from a row that is wanted faster than it can
 // be passed on. End the transaction, and run it again after a pause.
@@ -69,6 +71,15 @@ const (
 	// maxHotRows bounds the rows that are watched at once.
 	maxHotRows = 1024
 )
+
+// minBoundedQueue is how many may wait for rows, however slowly those serve them. MySQL allows
+// 151 connections by default, so an application that was made for it may expect that many to wait.
+const minBoundedQueue = 150
+
+// queueBound returns how many may wait for rows that serve so many transactions a second, if their queue is to drain in a given time.
+func queueBound(perSecond float64, drain time.Duration) int {
+	return max(int(perSecond*drain.Seconds()), minBoundedQueue)
+}
 
 // HotRow is a key whose queue is standing.
 type HotRow struct {
@@ -156,7 +167,7 @@ func (s *Scheduler) noteLock(ctx context.Context, r lock.Request) error {
 	}
 	id := idOf(r.Span)
 	c.noteRow(id, false)
-	if h := s.shedAtWrite; h.refusal != nil && h.row.id == id && s.restarts == 0 && s.expendable() {
+	if h := s.shedAtWrite; h.refusal != nil && h.row.id == id && s.restarts == 0 && s.expendable() && !s.locks.IsOldest(r.Span) {
 		s.guessedRight(r.Span, true) // or the row would cool, and its readers would queue where none is turned away
 		return s.shed(ctx, h)
 	}
@@ -168,12 +179,9 @@ func (s *Scheduler) shed(ctx context.Context, from rejection) error {
 	s.opts.Client.noteShed(h)
 	h.shed.Add(1)
 	s.shared.hotRows.shed.Add(1)
-	if delay := h.pace(time.Now()); delay > 0 {
+	if delay := min(h.pace(time.Now()), s.opts.Bearer.Left()); delay > 0 {
 		s.locks.Release(lock.Firm)
-		if queues := s.opts.Queues; queues != nil {
-			queues.StallBegan()
-			defer queues.StallEnded()
-		}
+		defer s.beginWait(kv.Span{})()
 		_ = clock.Sleep(ctx, delay) // without its locks it must end, even if it is interrupted
 	}
 	return from.refusal
@@ -196,7 +204,7 @@ func (s *Scheduler) turnedAwayFrom(span kv.Span) rejection {
 	if h == nil && queue.Waiters < minStandingWaiters && (!storeBound || queue.Waiters < storeBoundWaiters) {
 		return rejection{}
 	}
-	a := arrival{Queue: queue, gap: c.gap(id), expendable: s.expendable(), storeBound: storeBound}
+	a := arrival{Queue: queue, gap: c.gap(id), expendable: s.expendable(), storeBound: storeBound, budget: s.opts.Bearer.Left()}
 	all.climate.describe(now, &a)
 	if h == nil && (a.watched() || a.siblingPerSecond > 0) {
 		h = all.watch(now, id, span.Start)
@@ -205,7 +213,7 @@ func (s *Scheduler) turnedAwayFrom(span kv.Span) rejection {
 		return rejection{}
 	}
 	a.connections = c.Connections()
-	if h.admit(now, a) {
+	if h.admit(now, a) || s.locks.IsOldest(span) {
 		return rejection{}
 	}
 	v := h.verdict(a)

@@ -35,6 +35,12 @@ func (c *climate) describe(now time.Time, a *arrival) {
 	}
 }
 
+func (c *climate) recovering(now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return now.Before(c.recoveredBy)
+}
+
 func (c *climate) noteOverload(now time.Time, perSecond float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,8 +1,6 @@
 package contention
 
 import (
-	"context"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -16,7 +14,9 @@ import (
 const (
 	CalmTime                     = calmTime
 	CrowdPoll                    = crowdPoll
-	FirstTickets                 = firstTickets
+	FirstPermits                 = firstPermits
+	MaxDrain                     = maxDrain
+	MinBoundedQueue              = minBoundedQueue
 	ForgetTime                   = forgetTime
 	HotScore                     = hotScore
 	LocksPerBatch                = locksPerBatch
@@ -54,22 +54,23 @@ func ForgetSetbacks(c *Controller, key []byte) {
 // LocksOf returns the owner of a transaction's locks.
 func LocksOf(s *Scheduler) *lock.Owner { return s.locks }
 
-// StartAdmissionControl reports enough trouble to start admission control in an idle database.
-func StartAdmissionControl(c *Controller) { c.admission.note(troubleToStart) }
-
-// TakeTicket waits for a ticket, and never gives it back.
-func TakeTicket(ctx context.Context, c *Controller) { c.admission.enter(ctx, false) }
-
-// AdmissionState describes admission control at one moment.
-type AdmissionState struct {
-	Active          bool
-	Tickets, Queued int
+// CloseGate reports enough failed reads of key for it to get a closed gate, all of whose permits are out.
+func CloseGate(c *Controller, key []byte) {
+	c.gates.note(nil, troubleToClose, true, kv.Point(key))
+	c.gates.mu.Lock()
+	defer c.gates.mu.Unlock()
+	c.gates.find(kv.Point(key)).root().out[0] = firstPermits
 }
 
-// AdmissionOf returns the state of a database's admission control.
-func AdmissionOf(c *Controller) AdmissionState {
-	a := &c.admission
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return AdmissionState{Active: a.active.Load(), Tickets: a.tickets, Queued: a.queuedLocked()}
+// GateState describes a database's closed gates at one moment.
+type GateState struct{ Closed, Permits, Queued int }
+
+// GatesOf returns the sums over a database's closed gates.
+func GatesOf(c *Controller) (state GateState) {
+	c.gates.mu.Lock()
+	defer c.gates.mu.Unlock()
+	for _, g := range c.gates.closed {
+		state = GateState{state.Closed + 1, state.Permits + g.permits, state.Queued + g.queue.Len()}
+	}
+	return state
 }

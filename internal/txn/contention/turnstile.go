@@ -1,6 +1,7 @@
 package contention
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -30,9 +31,10 @@ const (
 // The turnstiles are a lock table of their own, whose soft locks always expire and so cannot be part of a deadlock.
 func (s *Scheduler) passTurnstile(ctx context.Context, span kv.Span) error {
 	if s.turnstile == nil {
-		s.turnstile = s.shared.turnstiles.NewOwner()
+		s.turnstile = s.shared.turnstiles.NewOwner(s.locks.Ticket())
 	}
-	r := lock.Request{Span: span, Mode: lock.Exclusive, Grip: lock.Soft, Grace: 2 * turnstileTimeout, HolderTimeout: turnstileTimeout, Timeout: turnstileTimeout}
+	timeout := min(turnstileTimeout, cmp.Or(s.lockTimeout(), turnstileTimeout))
+	r := lock.Request{Span: span, Mode: lock.Exclusive, Grip: lock.Soft, Grace: 2 * turnstileTimeout, HolderTimeout: turnstileTimeout, Timeout: timeout}
 	if !s.backlogged(span) && s.turnstile.TryAcquire(r) {
 		return nil
 	}
@@ -40,15 +42,12 @@ func (s *Scheduler) passTurnstile(ctx context.Context, span kv.Span) error {
 	if q := s.shared.turnstiles.Queue(span); s.locks.Count() > 0 || q.Waiters >= turnstileQueue && time.Since(q.Since) >= slowTurnstile {
 		return lock.ErrTimeout
 	}
-	if queues := s.opts.Queues; queues != nil {
-		queues.StallBegan()
-		defer queues.StallEnded()
-	}
+	defer s.beginWait(span)()
 	began := time.Now()
-	defer func() { s.noteWait(span, time.Since(began)) }()
+	defer func() { s.admission.waited += time.Since(began) }()
 	err := s.turnstile.Acquire(ctx, r)
 	for err == nil && s.backlogged(span) {
-		if time.Since(began) >= turnstileTimeout {
+		if time.Since(began) >= timeout {
 			return lock.ErrTimeout
 		}
 		err = clock.Sleep(ctx, crowdPoll)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
@@ -244,9 +245,8 @@ func (t *Table) joinChainLocked(h *hold) {
 	h.follows, o.links = true, append(o.links, h)
 	o.followed.Store(true)
 	t.stats.Follows++
-	if o.ticket < h.leader().owner.ticket { // it would pass its leader in the next queue, only to have that lock taken
-		t.tickets++
-		o.ticket = t.tickets
+	if o.place.compare(h.leader().owner.place) < 0 { // it would pass its leader in the next queue, only to have that lock taken
+		o.place = t.newAge(ticket.New())
 	}
 
 	// A new leader may be waiting already for a lock of o's, or of its followers'.

@@ -3,6 +3,8 @@ package lock
 import (
 	"fmt"
 	"iter"
+
+	"github.com/varvedb/varve/internal/base/ticket"
 )
 
 // A transaction may do part of its work in others, and wait for them: an ALTER TABLE fills a new
@@ -20,7 +22,7 @@ func (o *Owner) NewChild() *Owner {
 	if o.parent != nil {
 		panic("lock: a child cannot have children")
 	}
-	child := o.table.NewOwner()
+	child := o.table.NewOwner(ticket.New()) // as the batches of a long job must not pass every client
 	child.parent, child.label, child.urgency = o, o.label, o.urgency
 	return child
 }

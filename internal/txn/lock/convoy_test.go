@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
@@ -23,7 +24,7 @@ func TestACrowdThatLocksTwoRowsEachFormsNoConvoy(t *testing.T) {
 				rng := rand.New(rand.NewPCG(1, uint64(i)))
 				for range rounds {
 					time.Sleep(time.Duration(rng.Int64N(int64(time.Millisecond))))
-					o, first := table.NewOwner(), rng.IntN(rows-1)
+					o, first := table.NewOwner(ticket.New()), rng.IntN(rows-1)
 					for _, row := range []int{first, first + 1 + rng.IntN(min(4, rows-1-first))} {
 						if err := o.Acquire(t.Context(), Request{Span: kv.Point([]byte{byte(row)}), Mode: Exclusive, Grip: Firm}); err != nil {
 							t.Error(err)

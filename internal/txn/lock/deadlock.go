@@ -1,7 +1,6 @@
 package lock
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 )
@@ -17,9 +16,6 @@ type edge struct {
 // breakCyclesLocked ends every deadlock that w has just completed. Only a new
 // wait can close a cycle, since whoever is granted a lock waits for nothing.
 func (t *Table) breakCyclesLocked(w *waiter) {
-	if len(w.owner.holds) == 0 && w.owner.parent == nil {
-		return // and it is last in line, so nobody waits for it
-	}
 	for w.entry != nil {
 		cycle := t.findCycleLocked(w)
 		if cycle == nil {
@@ -58,8 +54,8 @@ func (t *Table) breakLocked(cycle []edge) {
 	t.dismissLocked(victim(cycle))
 }
 
-// victim chooses whose wait fails, and with what. It prefers a volunteer, or an owner who has
-// lost a lock, as its work is probably void already. Otherwise it is the youngest. A parent, which
+// victim chooses whose wait fails, and with what. It prefers a volunteer, or an owner who has lost a lock, as its work is probably
+// void already, if that costs it only a replay with the same ticket. Otherwise it is the youngest. A parent, which
 // may have been building an index for hours, loses only if the cycle has nothing but parents.
 // One that is Precious loses only to another.
 func victim(cycle []edge) (*waiter, error) {
@@ -70,16 +66,16 @@ func victim(cycle []edge) (*waiter, error) {
 		case anyCheap && w.owner.isPrecious():
 		case throughParent(cycle, i):
 			children = append(children, w)
-		case w.owner.volunteers || w.regains && w.Grip == Revocable:
+		case w.Replayable && (w.owner.volunteers || w.regains && w.Grip == Revocable):
 			return w, ErrDeadlock
 		default:
 			candidates = append(candidates, w)
 		}
 	}
 	if len(candidates) > 0 {
-		return slices.MaxFunc(candidates, func(a, b *waiter) int { return cmp.Compare(a.owner.born, b.owner.born) }), ErrDeadlock
+		return slices.MaxFunc(candidates, func(a, b *waiter) int { return a.owner.age.compare(b.owner.age) }), ErrDeadlock
 	}
-	return slices.MaxFunc(children, func(a, b *waiter) int { return cmp.Compare(a.owner.parent.born, b.owner.parent.born) }), ErrParentDeadlock
+	return slices.MaxFunc(children, func(a, b *waiter) int { return a.owner.parent.age.compare(b.owner.parent.age) }), ErrParentDeadlock
 }
 
 func (o *Owner) isPrecious() bool { return o.precious || o.parent != nil && o.parent.precious }
@@ -130,7 +126,7 @@ func (t *Table) awaitedLocked(w *waiter) iter.Seq2[*Owner, *hold] {
 			return
 		}
 		for e := range t.index.overlapping(w.Span) {
-			for _, v := range slices.Backward(e.queue[:e.ahead(w.ticket)]) {
+			for _, v := range slices.Backward(e.queue[:e.ahead(w.place)]) {
 				if w.Mode.conflicts(v.Mode) && !yield(v.owner, nil) {
 					return
 				}

@@ -7,12 +7,13 @@
 //
 // Invariants:
 //   - Every lock covers a span. A lock on one key is the shortest span that holds it.
-//   - Requests that conflict are granted in the order in which their owners asked for their first locks, unless that would itself
+//   - Requests that conflict are granted in the order of their owners' tickets, the oldest first, unless that would itself
 //     be a deadlock, or the request is for a lock that was preempted, or it postpones an insert (postpone.go).
 //   - A Firm lock is never preempted unless its owner has retired it, or holds it behind a leader: see chain.go.
 package lock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
@@ -84,6 +86,8 @@ type Request struct {
 	Brief bool
 	// Dismissible lets Table.Trim end the wait.
 	Dismissible bool
+	// Replayable says that the owner's client would not hear of a deadlock that this request lost: see victim.
+	Replayable bool
 	// Timeout bounds the wait. Zero means no bound.
 	Timeout time.Duration
 
@@ -93,8 +97,8 @@ type Request struct {
 	// in its way has held on for that long. A queue that moves is waited out.
 	HolderTimeout time.Duration
 
-	// Tangled, if it is not nil, is called before a wait for an owner who is itself waiting.
-	Tangled func()
+	// Waits, if it is not nil, is called before a wait. If an owner in the way is itself waiting, it is told for what span.
+	Waits func(theirs *kv.Span)
 }
 
 // serves reports whether a lock granted for r would do for other.
@@ -106,7 +110,7 @@ func (r Request) serves(other Request) bool {
 // any goroutine; the other methods from one at a time.
 type Owner struct {
 	table  *Table
-	born   uint64 // the youngest loses a deadlock, so the oldest always finishes
+	age    age    // the youngest loses a deadlock, so the oldest always finishes
 	parent *Owner // see child.go
 	label  Label
 
@@ -138,16 +142,30 @@ type Owner struct {
 	waiting    *waiter
 	childWaits []*waiter
 	stalls     int
-	// ticket is its place in every queue, while it holds a lock and follows nobody younger. If it went to the back of each, its own
-	// locks' queues would stand still meanwhile, and waits would multiply along every chain: see journal/overload.md.
-	ticket uint64
+	wanted     chan struct{} // see Wanted
+	// place is its place in every queue. That is its age, unless it follows a younger owner. If it went to the back of each queue, its
+	// own locks' queues would stand still meanwhile, and waits would multiply along every chain: see journal/overload.md.
+	place age
 
 	chains
 }
 
-// NewOwner returns an owner who is younger than all before it.
-func (t *Table) NewOwner() *Owner {
-	o := &Owner{table: t, born: t.owners.Add(1)}
+// age orders owners by their tickets. The order in which the table met them breaks ties.
+type age struct {
+	ticket ticket.Ticket
+	serial uint64
+}
+
+func (t *Table) newAge(of ticket.Ticket) age { return age{of, t.owners.Add(1)} }
+
+// compare is negative if a is the older.
+func (a age) compare(b age) int {
+	return cmp.Or(a.ticket.Compare(b.ticket), cmp.Compare(a.serial, b.serial))
+}
+
+// NewOwner returns an owner for the transaction that has a ticket.
+func (t *Table) NewOwner(of ticket.Ticket) *Owner {
+	o := &Owner{table: t, age: t.newAge(of)}
 	o.holds = o.firstHolds[:0]
 	return o
 }
@@ -187,6 +205,22 @@ func (o *Owner) TryAcquireAll(requests []Request) int {
 	return len(requests)
 }
 
+// Ticket returns what NewOwner was given.
+func (o *Owner) Ticket() ticket.Ticket { return o.age.ticket }
+
+// Wanted returns a channel that is closed once one of the owner's locks is in another's way.
+func (o *Owner) Wanted() <-chan struct{} {
+	wanted := make(chan struct{})
+	o.table.mu.Lock()
+	defer o.table.unlock()
+	if slices.ContainsFunc(o.contested, func(h *hold) bool { return h.entry != nil }) {
+		close(wanted)
+	} else {
+		o.wanted = wanted
+	}
+	return wanted
+}
+
 // Waited returns the time that the owner has spent in queues.
 func (o *Owner) Waited() time.Duration { return o.waited }
 
@@ -196,8 +230,8 @@ func (o *Owner) Acquire(ctx context.Context, r Request) error {
 	o.allocate()
 	w, err := o.table.enqueue(claim{Request: r, owner: o})
 	if w != nil {
-		if w.tangled && r.Tangled != nil {
-			r.Tangled()
+		if r.Waits != nil {
+			r.Waits(w.tangled)
 		}
 		began := time.Now()
 		err = o.table.await(ctx, w)
@@ -264,7 +298,7 @@ func (o *Owner) Bytes() int64 { return o.holdBytes }
 // bytesOf allows for a hold, its entry, and their places in the index and in the owner's list.
 func bytesOf(span kv.Span) int64 { return int64(400 + len(span.Start) + len(span.End)) }
 
-// Volunteer says whether the owner should lose a deadlock whatever its age.
+// Volunteer says whether the owner's Replayable requests should lose a deadlock whatever its age.
 func (o *Owner) Volunteer(yes bool) { o.volunteers = yes }
 
 // Precious says that the owner has done so much work that any other, even a parent, should lose a deadlock instead.

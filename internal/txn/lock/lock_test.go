@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/varvedb/varve/internal/base/ticket"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
@@ -47,7 +48,7 @@ func scenario(t *testing.T, name string, run func(t *testing.T, a, b, c client))
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			table := new(Table)
-			join := func() client { return client{table.NewOwner(), t, make(chan error, 1)} }
+			join := func() client { return client{table.NewOwner(ticket.New()), t, make(chan error, 1)} }
 			run(t, join(), join(), join())
 		})
 	})
@@ -82,6 +83,25 @@ func TestQueueing(t *testing.T) {
 		c.sees(errWaiting)
 		b.Release(Firm)
 		c.sees(nil)
+	})
+	scenario(t, "the oldest goes first, whenever it asked", func(t *testing.T, a, b, c client) {
+		c.asks(exclusive("k"), nil)
+		b.asks(exclusive("k"), errWaiting)
+		a.asks(exclusive("k"), errWaiting)
+		c.Release(Firm)
+		a.sees(nil)
+		b.sees(errWaiting)
+	})
+	scenario(t, "an elder that holds nothing can close a cycle by going ahead", func(t *testing.T, a, b, c client) {
+		other := client{a.table.NewOwner(ticket.New()), t, make(chan error, 1)}
+		other.asks(firm("m"), nil)
+		b.asks(firm("x"), nil)
+		c.asks(shared("k"), nil)
+		b.asks(shared("k-n"), errWaiting)
+		c.asks(firm("x"), errWaiting)
+		a.asks(firm("k"), errWaiting) // so b is behind a, which waits for c, which waits for b
+		other.Release(Firm)
+		b.sees(nil)
 	})
 	scenario(t, "points do not pass a waiting range", func(t *testing.T, a, b, c client) {
 		a.asks(exclusive("b"), nil)
@@ -183,7 +203,17 @@ func TestRevocation(t *testing.T) {
 			t.Errorf("lost %v", lost)
 		}
 		b.asks(exclusive("unwanted"), errWaiting)
-		a.asks(exclusive("wanted"), ErrDeadlock) // although it is the older
+		again := exclusive("wanted")
+		again.Replayable = true
+		a.asks(again, ErrDeadlock) // although it is the older
+	})
+	scenario(t, "the older loses no deadlock that its client would hear of", func(t *testing.T, a, b, c client) {
+		a.Volunteer(true)
+		a.asks(firm("a"), nil)
+		b.asks(firm("b"), nil)
+		b.asks(firm("a"), errWaiting)
+		a.asks(firm("b"), errWaiting)
+		b.sees(ErrDeadlock)
 	})
 	scenario(t, "a lost lock is regained first", func(t *testing.T, a, b, c client) {
 		a.asks(exclusive("k"), nil)
@@ -253,7 +283,7 @@ func TestRandomRequestsExcludeAndFinish(t *testing.T) {
 }
 
 func randomOwner(t *testing.T, table *Table, rng *rand.Rand) {
-	o := table.NewOwner()
+	o := table.NewOwner(ticket.New())
 	defer o.Release(Firm)
 	var kept []Request
 	for range 1 + rng.IntN(5) {
@@ -322,7 +352,7 @@ func BenchmarkHandOver(b *testing.B) {
 				own, hot := exclusive(fmt.Sprint("own", i)), exclusive("hot")
 				wg.Go(func() {
 					for range b.N/waiters + 1 {
-						o := table.NewOwner()
+						o := table.NewOwner(ticket.New())
 						o.Acquire(b.Context(), own)
 						o.Acquire(b.Context(), hot)
 						o.Release(Firm)
@@ -341,7 +371,7 @@ func BenchmarkApart(b *testing.B) {
 	b.RunParallel(func(pb *testing.PB) {
 		r := Request{Span: kv.Point(fmt.Append(nil, next.Add(1))), Mode: Exclusive, Grip: Revocable}
 		for pb.Next() {
-			o := table.NewOwner()
+			o := table.NewOwner(ticket.New())
 			o.TryAcquire(r)
 			o.Release(Firm)
 		}

@@ -66,6 +66,18 @@ func (o *Owner) NoteStoreWait(now time.Time) (chained bool) {
 	return chained
 }
 
+// IsOldest reports whether the owner is older than all who hold exactly span, and all who wait for it.
+func (o *Owner) IsOldest(span kv.Span) bool {
+	o.table.mu.Lock()
+	defer o.table.unlock()
+	e := o.table.index.find(span)
+	if e == nil {
+		return true
+	}
+	hasElder := slices.ContainsFunc(e.holds, func(h *hold) bool { return h.owner.age.compare(o.age) < 0 })
+	return !hasElder && e.ahead(o.age) == 0
+}
+
 // Trim ends the waits of the Dismissible requests for exactly span, apart from those in the first places of its queue.
 func (t *Table) Trim(span kv.Span, places int) {
 	t.mu.Lock()

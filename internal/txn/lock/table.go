@@ -1,7 +1,6 @@
 package lock
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,6 @@ type Table struct {
 	changed  []kv.Span // where a waiter may now be able to go; empty whenever mu is free
 	woken    []*waiter // to be told their outcome, once mu is free
 	waiters  waitList
-	tickets  uint64
 	searches uint64
 	stats    Stats
 
@@ -64,7 +62,7 @@ func (t *Table) Stats() Stats {
 type entry struct {
 	span      kv.Span
 	holds     []*hold
-	queue     []*waiter // by ticket
+	queue     []*waiter // by place
 	jumpers   []*waiter // those in queue that do not wait their turn
 	storeWait int64     // when a holder last began to wait for the store, in Unix nanoseconds
 	waitTurn  int       // what turns was then
@@ -98,11 +96,11 @@ type hold struct {
 type claim struct {
 	Request
 	owner   *Owner
-	ticket  uint64
+	place   age
 	jumps   bool // waits only for holds, not for earlier waiters
 	regains bool // is for a lock that was taken from the owner
 
-	outwaits uint64 // if it is not zero, the youngest owner that Outwait waits for
+	outwaits uint64 // if it is not zero, the serial of the last owner that Outwait waits for
 }
 
 // excludes reports whether c and h could not both be in use at once.
@@ -148,10 +146,9 @@ func (t *Table) tryLocked(c *claim) bool {
 		return true
 	}
 	if len(c.owner.holds) == 0 {
-		t.tickets++
-		c.owner.ticket = t.tickets
+		c.owner.place = c.owner.age
 	}
-	c.ticket = c.owner.ticket
+	c.place = c.owner.place
 	c.regains = slices.ContainsFunc(c.owner.lost, func(r Request) bool { return r.Span.Overlaps(c.Span) })
 	c.jumps = c.regains || c.Jumps
 	alone := true
@@ -193,7 +190,7 @@ func (t *Table) blockedLocked(c *claim) bool {
 	}
 	for e := range t.index.overlapping(c.Span) {
 		for _, w := range e.queue {
-			if w.ticket >= c.ticket {
+			if w.place.compare(c.place) >= 0 {
 				break
 			}
 			if c.Mode.conflicts(w.Mode) && !(c.NoWait && w.Grip == Soft) && !(c.Postpones && w.postponable()) {
@@ -222,6 +219,10 @@ func (t *Table) contestLocked(h *hold) {
 	}
 	h.contested = true
 	h.owner.contested = append(h.owner.contested, h)
+	if h.owner.wanted != nil {
+		close(h.owner.wanted)
+		h.owner.wanted = nil
+	}
 	if h.grip == Soft {
 		span := h.entry.span
 		h.expiry = time.AfterFunc(h.grace-time.Since(h.since), func() {
@@ -344,9 +345,9 @@ func (t *Table) pruneLocked(e *entry) {
 	}
 }
 
-// ahead returns how many in the queue come before a ticket.
-func (e *entry) ahead(ticket uint64) int {
-	n, _ := slices.BinarySearchFunc(e.queue, ticket, func(w *waiter, ticket uint64) int { return cmp.Compare(w.ticket, ticket) })
+// ahead returns how many in the queue come before a place.
+func (e *entry) ahead(place age) int {
+	n, _ := slices.BinarySearchFunc(e.queue, place, func(w *waiter, place age) int { return w.place.compare(place) })
 	return n
 }
 

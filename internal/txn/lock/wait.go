@@ -15,8 +15,8 @@ type waiter struct {
 	behind   *hold  // if set, it is in no queue, but waits for that hold's leaders
 	outcome  error  // set as it leaves
 	done     chan struct{}
-	tangled  bool   // as it began to wait, so did an owner in its way
-	searched uint64 // the last deadlock search that came this way
+	tangled  *kv.Span // what an owner in its way was waiting for, as it began to wait
+	searched uint64   // the last deadlock search that came this way
 
 	since          time.Time
 	earlier, later *waiter // in Table.waiters
@@ -35,12 +35,12 @@ func (t *Table) enqueue(c claim) (*waiter, error) {
 		return nil, ErrTimeout
 	}
 	w := &waiter{claim: c, entry: t.index.entry(c.Span, c.owner), done: make(chan struct{})}
-	w.entry.queue = slices.Insert(w.entry.queue, w.entry.ahead(w.ticket), w)
+	w.entry.queue = slices.Insert(w.entry.queue, w.entry.ahead(w.place), w)
 	if w.jumps {
 		w.entry.jumpers = append(w.entry.jumpers, w)
 	}
-	if h := t.holdInWayLocked(&c); h != nil {
-		w.tangled = h.owner.waiting != nil && !h.chained()
+	if h := t.holdInWayLocked(&c); h != nil && h.owner.waiting != nil && !h.chained() {
+		w.tangled = &h.owner.waiting.Span
 	}
 	w.owner.noteWaitLocked(w)
 	t.stats.Waits++

@@ -10,6 +10,7 @@
 //	seasons REGEXP       so must the simulation of history
 //	jobs                 so must the simulation of a long job
 //	backups              so must the simulation of backups
+//	queues REGEXP        so must the simulation of queues
 //	fuzz                 the planner's fuzzer must find a wrong answer, without MariaDB
 //	test PACKAGE NAME    this test must fail
 //	invariant PACKAGE OF the package's tests must trip an expensive check of package OF
@@ -200,6 +201,8 @@ func parse(t *testing.T, path string) bug {
 			b.catchers = append(b.catchers, search("lab/sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-test.cpu=2"))
 		case verb == "backups":
 			b.catchers = append(b.catchers, search("lab/sim/backups", "TestBackups", `seed \d+ failed.*\n.*|panic: history: .*`, "-seeds=2000", "-test.cpu=2"))
+		case verb == "queues":
+			b.catchers = append(b.catchers, search("lab/sim/queues", "TestQueues", `seed \d+ failed.*\n.*`, "-seeds=300", "-test.cpu=2", "-until=^("+rest+")"))
 		case verb == "fuzz":
 			flags := []string{"-seeds=100", "-test.cpu=2", "-shrink=false"}
 			b.catchers = append(b.catchers, search("lab/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
