@@ -1,4 +1,4 @@
-# Statements waited 150 s on a node that was both overloaded and short of processors (not fixed)
+# Statements waited 150 s on a node that was both overloaded and short of processors
 
 We ran `make promisecheck SEED=9152707 DURATION=70s FLAGS='-overload 4000 -faults none,kill,pause,move -tenants 4 -weather 0'` on four cores. It passed five times running. The next three runs, of a later build, shared those cores with builds and tests, and broke "no hang". A ninth, which had the cores to itself, passed. No answer was wrong.
 
@@ -6,7 +6,7 @@ We ran `make promisecheck SEED=9152707 DURATION=70s FLAGS='-overload 4000 -fault
 - **In the second,** two procedures that had committed a part were still running after 150 s, and a move waited for them. One that did finish had been retried nine times, and had waited 83 s for locks. Each retry may wait a whole lock timeout, and nothing bounds their sum but the number of tries.
 - **In the third,** a move again took over 150 s. A node was replaced meanwhile, which left seven procedures in doubt.
 
-No fix has been tried, and no test shows these reliably.
+The causes were in the queues for rows, and needed no starved node. [One ticket and one budget](../one-ticket.md) cured them.
 
 ## An hour of it
 
