@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
-	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // A key begins with one of these, which are in MySQL's order of types.
@@ -60,8 +59,6 @@ func AppendKey(dst []byte, v any) []byte {
 			dst = AppendKey(append(append(dst, tagString), invert(appendText(nil, name))...), v[name])
 		}
 		return append(dst, tagEnd)
-	case types.JSONDocument:
-		return AppendKey(dst, v.Val)
 	case Typed:
 		return v.appendKey(dst)
 	case float32:

@@ -1,12 +1,12 @@
 package document
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
-
-	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // Place is a value and where it is in its document.
@@ -163,6 +163,9 @@ func (p *Place) AppendPath(dst []byte) []byte {
 	} else if isIdentifier(p.name) {
 		return append(append(dst, '.'), p.name...)
 	}
-	quoted, _ := types.MarshallJsonValue(p.name)
-	return append(append(dst, '.'), quoted...)
+	quoted := bytes.NewBuffer(append(dst, '.'))
+	encoder := json.NewEncoder(quoted)
+	encoder.SetEscapeHTML(false)
+	encoder.Encode(p.name) // a string cannot fail
+	return bytes.TrimSuffix(quoted.Bytes(), []byte("\n"))
 }

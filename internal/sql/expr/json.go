@@ -298,7 +298,7 @@ func jsonKeys(a *Arguments) value.Value {
 		return value.Null
 	}
 	keys := make([]any, 0, len(object))
-	for _, key := range sortedKeys(object) {
+	for _, key := range document.AppendNames(nil, object) {
 		keys = append(keys, key)
 	}
 	return a.made(keys)

@@ -120,28 +120,26 @@ func parts(doc any) iter.Seq[any] {
 
 // depthOf counts the arrays and objects that are nested.
 func depthOf(doc any) (depth int) {
-	switch doc.(type) {
-	case []any, map[string]any:
-		for part := range parts(doc) {
-			depth = max(depth, depthOf(part))
+	switch doc := doc.(type) {
+	case []any:
+		for _, element := range doc {
+			depth = max(depth, depthOf(element))
 		}
-		return depth + 1
+	case map[string]any:
+		for _, member := range doc {
+			depth = max(depth, depthOf(member))
+		}
+	default:
+		return 0
 	}
-	return 0
+	return depth + 1
 }
 
 func isFinite(doc any) bool {
-	switch doc := doc.(type) {
-	case float64:
-		return !math.IsInf(doc, 0)
-	case []any, map[string]any:
-		for part := range parts(doc) {
-			if !isFinite(part) {
-				return false
-			}
-		}
-	}
-	return true
+	return !document.AnyScalar(doc, func(v any) bool {
+		f, _ := v.(float64)
+		return math.IsInf(f, 0)
+	})
 }
 
 // member returns a value as a part of a document. A string is not parsed.
@@ -228,11 +226,6 @@ func printedBytes(doc any, depth int, pretty bool) (bytes int64) {
 	return bytes + int64(len("[]"))
 }
 
-// sortedKeys returns an object's keys in MySQL's order, which is by length first.
-func sortedKeys(object map[string]any) []string {
-	return slices.SortedFunc(maps.Keys(object), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
-}
-
 // appendJSON prints a document as MySQL does.
 func appendJSON(dst []byte, doc any, depth int, pretty bool) []byte {
 	doc = document.Scalar(doc)
@@ -242,7 +235,7 @@ func appendJSON(dst []byte, doc any, depth int, pretty bool) []byte {
 	case bool:
 		return strconv.AppendBool(dst, doc)
 	case string:
-		return appendQuoted(dst, doc)
+		return document.AppendQuoted(dst, doc)
 	case *apd.Decimal: // whose zero may have a sign
 		return doc.Append(dst, 'f')
 	case float64:
@@ -254,9 +247,9 @@ func appendJSON(dst []byte, doc any, depth int, pretty bool) []byte {
 			return appendJSON(dst, doc[i], depth+1, pretty)
 		})
 	case map[string]any:
-		keys := sortedKeys(doc)
+		keys := document.AppendNames(nil, doc)
 		return appendList(dst, "{}", len(keys), depth, pretty, func(dst []byte, i int) []byte {
-			return appendJSON(append(appendQuoted(dst, keys[i]), ": "...), doc[keys[i]], depth+1, pretty)
+			return appendJSON(append(document.AppendQuoted(dst, keys[i]), ": "...), doc[keys[i]], depth+1, pretty)
 		})
 	}
 	return append(dst, scalarOf(doc).text()...)
@@ -285,18 +278,4 @@ func appendList(dst []byte, brackets string, n, depth int, pretty bool, appendPa
 		breakLine(depth)
 	}
 	return append(dst, brackets[1])
-}
-
-func appendQuoted(dst []byte, text string) []byte {
-	dst = append(dst, '"')
-	for _, b := range asBytes(text) {
-		if b >= ' ' && b != '"' && b != '\\' {
-			dst = append(dst, b)
-		} else if i := strings.IndexByte("\"\\\b\f\n\r\t", b); i >= 0 {
-			dst = append(dst, '\\', `"\bfnrt`[i])
-		} else {
-			dst = fmt.Appendf(dst, `\u%04x`, b)
-		}
-	}
-	return append(dst, '"')
 }

@@ -14,9 +14,7 @@ import (
 // tree is a document that has been parsed or computed.
 type tree struct{ root any }
 
-func (t tree) Stored(ctx context.Context) ([]byte, error) {
-	return formatJSON(ctx, types.JSONDocument{Val: t.root})
-}
+func (t tree) Stored(context.Context) ([]byte, error) { return storedDocument(t.root) }
 
 // Document returns the value of a parsed document.
 func Document(root any) value.Value { return value.Parsed(tree{root}) }

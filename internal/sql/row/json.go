@@ -2,7 +2,6 @@ package row
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -28,29 +26,13 @@ const (
 	untyped   = '.'
 )
 
-// formatJSON returns the stored form of a document. The encoding that
-// go-mysql-server offers for storage would turn its decimals into strings.
+// formatJSON is storedDocument for one of go-mysql-server's.
 func formatJSON(ctx context.Context, doc sql.JSONWrapper) ([]byte, error) {
-	var letters []byte
-	if parsed, ok := doc.(types.JSONDocument); ok {
-		if document.HasTypes(parsed.Val) {
-			letters = []byte{endOfText}
-			parsed.Val = document.MapScalars(parsed.Val, func(v any) any {
-				typed, _ := v.(document.Typed)
-				letters = append(letters, cmp.Or(byte(typed.Type), untyped))
-				return document.Scalar(v)
-			})
-		}
-		if document.AnyScalar(parsed.Val, needsExponent) {
-			parsed.Val = document.MapScalars(parsed.Val, withExponent)
-		}
-		doc = parsed
+	root, err := doc.ToInterface(ctx)
+	if err != nil {
+		return nil, err
 	}
-	text, err := types.JsonToMySqlBytes(ctx, doc)
-	if err == nil && !json.Valid(text) {
-		text, err = types.MarshallJson(ctx, doc)
-	}
-	return append(slices.Clip(text), letters...), err
+	return storedDocument(root)
 }
 
 // sameDocument reports whether two documents are stored alike. It formats only the scalars that leave a doubt, such as 1 and 1.0.
@@ -85,21 +67,6 @@ func formattedAlike(ctx context.Context, a, b any) bool {
 
 // exactInFloat is the first integer whose successor a float64 cannot hold. Below it, a whole float64 stands for an integer.
 const exactInFloat = 1 << 53
-
-// needsExponent reports whether v is a double that a client sees with an exponent. go-mysql-server
-// would write all its digits, and a large one would then be read back as an integer.
-func needsExponent(v any) bool {
-	f, _ := v.(float64)
-	size := math.Abs(f)
-	return size >= exactInFloat || f != math.Trunc(f) && (size < 1e-15 || size >= 1e15)
-}
-
-func withExponent(v any) any {
-	if !needsExponent(v) {
-		return v
-	}
-	return json.RawMessage(strings.Replace(strconv.FormatFloat(v.(float64), 'e', -1, 64), "+", "", 1))
-}
 
 // WithoutTypes returns a value as it would be read back if documents were stored as plain text, as they were
 // in release 0.1.0. Then a zero has no sign either, as that release would drop it from

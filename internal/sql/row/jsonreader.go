@@ -129,6 +129,9 @@ func (r *jsonReader) word() any {
 	case "true", "false":
 		return word[0] == 't'
 	}
+	if whole, ok := shortInteger(word); ok && !r.rawNumbers {
+		return float64(whole)
+	}
 	f, err := strconv.ParseFloat(string(word), 64)
 	if errors.Is(err, strconv.ErrSyntax) || word[n-1] > '9' { // or it is NaN or Inf
 		r.fail()
@@ -136,6 +139,18 @@ func (r *jsonReader) word() any {
 		return json.Number(word)
 	}
 	return exactNumber(word, f)
+}
+
+// shortInteger reads the commonest kind of number, which has only digits, and so few that a float holds it.
+func shortInteger(word []byte) (n int64, ok bool) {
+	const exactDigits = 15
+	for _, c := range word {
+		if c-'0' > 9 {
+			return 0, false
+		}
+		n = 10*n + int64(c-'0')
+	}
+	return n, 0 < len(word) && len(word) <= exactDigits
 }
 
 // skip passes over the value of a member.
