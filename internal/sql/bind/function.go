@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 var (
@@ -29,7 +30,7 @@ type Function struct {
 	Past    *plan.Past // nil unless it is from the past
 	// Runner returns the Run of an expr.Routine. It is told whether a view has the call, and whose privileges that has, if not its user's.
 	// It is nil in a catalog whose plans are never run.
-	Runner func(inView bool, invoker plan.Definer) func(*expr.Arguments) (any, error)
+	Runner func(inView bool, invoker plan.Definer) func(*expr.Arguments) (value.Value, error)
 }
 
 // Effects is what a function's body may do, with all the routines and views that it uses. What it declares of itself is not asked.

@@ -315,3 +315,9 @@ func detached(v value.Value) value.Value {
 	}
 	return v
 }
+
+// Lasting returns a value that needs neither its transaction nor the page that it came from.
+func Lasting(env *Env, v value.Value, t sql.Type) (value.Value, error) {
+	v, err := fetch(env, v, t)
+	return detached(v), err
+}

@@ -6,7 +6,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/value"
 )
 
@@ -25,7 +24,7 @@ type Routine struct {
 	Type    sql.Type
 	Padding Padding
 	Varies  bool // in the statement that calls it: see Traits
-	Run     func(*Arguments) (any, error)
+	Run     func(*Arguments) (value.Value, error)
 }
 
 // Call returns a call of the function. It is never Deterministic, so no plan depends on its value.
@@ -37,7 +36,7 @@ func (r Routine) Call(args []Expr) Expr {
 	f.Eval = func(a *Arguments) value.Value {
 		v, err := r.Run(a)
 		a.Fail(err)
-		return row.Unbox(v)
+		return v
 	}
 	c := apply(f, r.Type, args...)
 	c.level, c.declared = coercible, &r.Padding
@@ -67,10 +66,8 @@ func IsOfVariables(e Expr) bool {
 }
 
 // At returns an argument as it is to be assigned to a parameter.
-func (a *Arguments) At(i int) (any, sql.Type, Padding) {
-	v, err := row.Box(a.Env.Ctx, a.at(i).t, a.values[i])
-	a.Fail(err)
-	return v, a.call.args[i].Type(), AssignedPadding(a.call.args[i])
+func (a *Arguments) At(i int) (value.Value, sql.Type, Padding) {
+	return a.values[i], a.call.args[i].Type(), AssignedPadding(a.call.args[i])
 }
 
 // IsQuiet reports whether warnings are unwanted.

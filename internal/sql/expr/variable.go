@@ -201,7 +201,7 @@ func (a *AssignVariable) Result() Expr { return coerce(a.Value, a.t) }
 func (a *AssignVariable) Eval(env *Env) (value.Value, error) {
 	v, err := a.Value.Eval(env)
 	if err == nil {
-		v, err = fetch(env, v, a.Value.Type()) // the variable outlives the transaction that can read it
+		v, err = Lasting(env, v, a.Value.Type())
 	}
 	if err == nil && kindOf(a.Value.Type()) == kindJSON && !v.IsNull() {
 		var text string
@@ -218,7 +218,7 @@ func (a *AssignVariable) Eval(env *Env) (value.Value, error) {
 	if v.Form() == value.FormDecimal { // it keeps the places that a quotient hides
 		t = decimalType(maxPrecision, ownPlaces(v, t), false)
 	}
-	boxed, err := row.Box(env.Ctx, t, detached(v))
+	boxed, err := row.Box(env.Ctx, t, v)
 	if err != nil {
 		return value.Null, err
 	}

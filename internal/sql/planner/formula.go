@@ -8,7 +8,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
@@ -52,7 +51,7 @@ func (f *Formula) CallsFunctions() bool { return f.query.database != nil }
 // Holds reports whether the plan is right for the values and the settings that there are now.
 func (f *Formula) Holds(ctx *sql.Context) bool {
 	for i, v := range f.variables {
-		if !f.query.Params[i].Admits(row.Unbox(v.Value)) {
+		if !f.query.Params[i].Admits(v.Value) {
 			return false
 		}
 	}
@@ -60,13 +59,13 @@ func (f *Formula) Holds(ctx *sql.Context) bool {
 }
 
 // Evaluate follows Holds. In strict mode, it fails on a bad value if the result is to be stored.
-func (f *Formula) Evaluate(ctx *sql.Context, toStore bool) (any, error) {
+func (f *Formula) Evaluate(ctx *sql.Context, toStore bool) (value.Value, error) {
 	env := &f.env
 	env.Ctx = ctx
 	for i, v := range f.variables {
-		env.Params[i] = row.Unbox(v.Value)
+		env.Params[i] = v.Value
 	}
-	result, err := expr.EvalBoxed(env, f.value)
+	result, err := f.value.Eval(env)
 	if err == nil && toStore {
 		err = expr.StrictError(env)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // StoredFunction is what a plan keeps of a function that it calls.
@@ -40,7 +41,7 @@ func (q *Query) CallsLocker() bool { return q.effects&bind.Locks != 0 }
 
 // FunctionCaller is a session that runs stored functions.
 type FunctionCaller interface {
-	CallFunction(f *StoredFunction, args *expr.Arguments) (any, error)
+	CallFunction(f *StoredFunction, args *expr.Arguments) (value.Value, error)
 }
 
 // Function implements bind.Catalog.
@@ -94,9 +95,9 @@ func (c *resolver) findFunction(ctx *sql.Context, name bind.Name) (*bind.Functio
 	return found, nil
 }
 
-func (f StoredFunction) runner(inView bool, invoker plan.Definer) func(*expr.Arguments) (any, error) {
+func (f StoredFunction) runner(inView bool, invoker plan.Definer) func(*expr.Arguments) (value.Value, error) {
 	f.InView, f.Invoker = inView, invoker
-	return func(args *expr.Arguments) (any, error) {
+	return func(args *expr.Arguments) (value.Value, error) {
 		return args.Env.Ctx.Session.(FunctionCaller).CallFunction(&f, args)
 	}
 }

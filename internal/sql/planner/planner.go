@@ -328,7 +328,7 @@ func (pl *Planner) resolve(ctx *sql.Context, src source) (_ *Query, _ *expr.Env,
 			}
 			if !slices.Contains(q.locals, local) {
 				q.locals = append(q.locals, local)
-				params = append(params, &expr.Param{Index: len(params), T: v.Type, OfRoutine: true, Padding: v.Padding, Null: true, Sample: row.Unbox(v.Value)})
+				params = append(params, &expr.Param{Index: len(params), T: v.Type, OfRoutine: true, Padding: v.Padding, Null: true, Sample: v.Value})
 			}
 			return params[len(src.values)+slices.Index(q.locals, local)]
 		}

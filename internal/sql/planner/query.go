@@ -13,7 +13,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/value"
 )
@@ -67,7 +66,7 @@ func (q *Query) takes(ctx *sql.Context, src source) (params []value.Value, ok bo
 			if v == nil || v.Padding != p.Padding {
 				return nil, false
 			}
-			params, t = append(params, row.Unbox(v.Value)), v.Type
+			params, t = append(params, v.Value), v.Type
 		}
 		v, changed, ok := p.Takes(ctx, params[i], t)
 		if !ok {

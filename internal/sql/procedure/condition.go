@@ -317,10 +317,10 @@ func (s *scope) passesOn(raised *mysql.SQLError) bool {
 
 func (c *call) text(s *scope, e *sqlparser.Expr) (text string, isNull bool, _ error) {
 	v, err := c.evaluate(s, e, Use{})
-	if err != nil || v.Value == nil {
+	if err != nil || v.Value.IsNull() {
 		return "", true, err
 	}
-	text, err = expr.TextBoxed(c.env(c.ctx), v.take(), v.Type)
+	text, err = expr.Text(c.env(c.ctx), v.take(), v.Type)
 	return text, false, err
 }
 

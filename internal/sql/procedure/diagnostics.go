@@ -10,6 +10,8 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // area is a diagnostics area: what a statement has left.
@@ -52,12 +54,12 @@ func (c *call) getDiagnostics(s *scope, st *parse.GetDiagnostics) (err error) {
 		items = from.signalled.itemsOf(listed[number-1])
 	}
 	for i := 0; i < len(st.Items) && err == nil; i++ {
-		item := Variable{Value: cmp.Or[any](items[st.Items[i].Name], ""), Type: itemType}
-		if _, isNumber := item.Value.(int64); isNumber {
+		item := Variable{Value: row.Unbox(cmp.Or[any](items[st.Items[i].Name], "")), Type: itemType}
+		if item.Value.Form() == value.FormInt {
 			item.Type = types.Int64
 		}
 		if to := s.Find("", st.Items[i].Variable); to != nil { // what does not fit is cut, with no warning
-			item.Value, _ = expr.StoreBoxed(c.env(c.ctx).Quiet(), item.Value, item.Type, to.Type)
+			item.Value, _ = expr.Store(c.env(c.ctx).Quiet(), item.Value, item.Type, to.Type)
 			item.Type = to.Type
 		}
 		err = Assign(c.ctx, s, st.Items[i].Variable, item)

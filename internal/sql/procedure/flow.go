@@ -7,7 +7,6 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/value"
 )
 
@@ -120,7 +119,7 @@ func (c *call) literal(s *scope, e *sqlparser.Expr) (expr.Literal, error) {
 	if err != nil {
 		return expr.Literal{}, err
 	}
-	return expr.Literal{Value: row.Unbox(v.take()), T: v.Type}, c.raiseWarning(s)
+	return expr.Literal{Value: v.take(), T: v.Type}, c.raiseWarning(s)
 }
 
 // holds tests a condition or, given an operand, whether that equals e.

@@ -3,6 +3,8 @@ package procedure
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // A Formula is an expression that has been bound to the variables of one call. To evaluate it again takes no
@@ -43,7 +45,7 @@ func (c *call) evaluate(s *scope, e *sqlparser.Expr, use Use) (_ *Variable, err 
 }
 
 // take returns the result of an evaluation, and leaves no value there that nobody is charged for.
-func (v *Variable) take() (value any) {
-	value, v.Value = v.Value, nil
-	return value
+func (v *Variable) take() (taken value.Value) {
+	taken, v.Value = v.Value, value.Null
+	return taken
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // errReturned is the jump of RETURN, at which no block or loop stops.
@@ -36,14 +37,14 @@ func (f *Function) Begin(ctx *sql.Context, args []Variable) error {
 }
 
 // Run runs the body, and returns the result.
-func (f *Function) Run() (any, error) {
+func (f *Function) Run() (value.Value, error) {
 	switch err := f.run(&f.parameters, f.spec.Body); {
 	case err != nil && err != errReturned:
-		return nil, cause(err)
+		return value.Null, cause(err)
 	case f.result.Schema != nil: // from a procedure
-		return nil, ErrResultInFunction
+		return value.Null, ErrResultInFunction
 	case !f.returned.assigned:
-		return nil, code(1321, "2F005").New("FUNCTION %s ended without RETURN", f.spec.ProcName.Name)
+		return value.Null, code(1321, "2F005").New("FUNCTION %s ended without RETURN", f.spec.ProcName.Name)
 	}
 	return f.returned.Value, nil
 }
@@ -51,7 +52,7 @@ func (f *Function) Run() (any, error) {
 // End lets go of the values of a call.
 func (f *Function) End() {
 	f.parameters.forgetValues()
-	f.returned.Value, f.returned.bytes, f.returned.assigned = nil, 0, false
+	f.returned.Value, f.returned.bytes, f.returned.assigned = value.Null, 0, false
 	f.result, f.repeats = Result{}, true
 	f.memory.close()
 }

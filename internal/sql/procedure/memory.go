@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 const (
@@ -14,8 +15,8 @@ const (
 
 // ChargeFor returns the working memory that a variable takes for a value. A small value takes none, so that a handler
 // can set a flag or a message after memory has run out. A call that has many variables pays for those in reserve.
-func ChargeFor(value any) int64 {
-	if bytes := expr.BoxedBytes(value); bytes > smallBytes {
+func ChargeFor(v value.Value) int64 {
+	if bytes := expr.ValueBytes(v); bytes > smallBytes {
 		return bytes
 	}
 	return 0

@@ -18,8 +18,8 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Result is the reply to a statement: rows if it has a Schema, and otherwise OK.
@@ -137,7 +137,7 @@ func (c *call) pass(parameters *scope, spec *sqlparser.ProcedureSpec, args []Var
 // Assign sets a user variable, if name begins with @, or else one of a routine's, which may be nil.
 func Assign(ctx *sql.Context, in Variables, name string, from Variable) error {
 	if name, isUsers := strings.CutPrefix(name, "@"); isUsers {
-		assignment, err := (&expr.Builder{Ctx: ctx}).AssignVariable(strings.Trim(name, "`"), &expr.Literal{Value: row.Unbox(from.Value), T: from.Type})
+		assignment, err := (&expr.Builder{Ctx: ctx}).AssignVariable(strings.Trim(name, "`"), &expr.Literal{Value: from.Value, T: from.Type})
 		if err == nil {
 			_, err = assignment.Eval(&expr.Env{Ctx: ctx})
 		}
@@ -158,7 +158,7 @@ func AssignLocal(ctx *sql.Context, in Variables, qualifier, name string, from Va
 }
 
 // Targets has the values of the variables that a statement is about to set.
-type Targets map[*Variable]any
+type Targets map[*Variable]value.Value
 
 // TargetsOf returns those of a SELECT ... INTO. Any other statement sets a routine's variables only once it has ended.
 func TargetsOf(statement sqlparser.Statement, in Variables) Targets {
@@ -177,8 +177,8 @@ func TargetsOf(statement sqlparser.Statement, in Variables) Targets {
 
 // Restore comes before the statement runs again.
 func (t Targets) Restore() {
-	for v, value := range t {
-		v.Value = value
+	for v, before := range t {
+		v.Value = before
 	}
 }
 

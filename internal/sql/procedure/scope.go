@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // scope is what the latest run of a block has declared. Names are in lower case.
@@ -52,7 +53,7 @@ func (s *scope) empty() {
 // forgetValues follows a run of a block.
 func (s *scope) forgetValues() {
 	for _, v := range s.variables {
-		v.Value, v.bytes = nil, 0
+		v.Value, v.bytes = value.Null, 0
 	}
 	if s.cursors != nil { // which is quicker than to range over no map
 		for _, found := range s.cursors {
@@ -93,7 +94,7 @@ func (s *scope) Find(qualifier, name string) *Variable {
 // Variable is a local variable, a parameter, or a column of OLD or NEW.
 type Variable struct {
 	Type     sql.Type
-	Value    any
+	Value    value.Value
 	Padding  expr.Padding
 	bounds   expr.Bounds
 	name     string
@@ -107,7 +108,7 @@ type Variable struct {
 // set converts a value as for a column.
 func (v *Variable) set(ctx *sql.Context, from *Variable) error {
 	env := v.owner.env(ctx)
-	exact, t := from.Padding.Assigned(row.Unbox(from.Value), from.Type, v.Type)
+	exact, t := from.Padding.Assigned(from.Value, from.Type, v.Type)
 	stored, err := v.bounds.Store(env, exact, t, v.Type)
 	if misfit, ok := err.(*expr.Misfit); ok {
 		if sql.LoadSqlMode(ctx).Strict() {
@@ -119,22 +120,18 @@ func (v *Variable) set(ctx *sql.Context, from *Variable) error {
 	} else {
 		expr.NoteRounding(env, exact, t, stored, v.name, 1)
 	}
-	boxed, err := row.Box(ctx, v.Type, stored)
-	if err != nil {
-		return v.failed(err)
-	}
-	bytes := ChargeFor(boxed)
+	bytes := ChargeFor(stored)
 	if err := v.owner.memory.replace(ctx, v.bytes, bytes); err != nil {
 		return v.failed(err)
 	}
-	v.Value, v.assigned, v.bytes = boxed, true, bytes
+	v.Value, v.assigned, v.bytes = stored, true, bytes
 	return nil
 }
 
 // failed returns the error of an assignment, which leaves a variable NULL for a handler to see, as in MySQL. A column keeps its value.
 func (v *Variable) failed(err error) error {
 	if !v.ofRow {
-		v.Value = nil
+		v.Value = value.Null
 	}
 	return err
 }
@@ -239,10 +236,10 @@ func (c *call) fetch(s *scope, fetch *sqlparser.FetchCursor) error {
 	case len(found.rest.Rows) == 0:
 		return errNoData
 	}
-	row := found.rest.Rows[0]
+	fetched := found.rest.Rows[0]
 	found.rest.Rows = found.rest.Rows[1:]
-	for i := 0; i < len(row) && err == nil; i++ {
-		err = Assign(c.ctx, s, fetch.Variables[i], Variable{Value: row[i], Type: found.rest.Schema[i].Type, Padding: found.rest.Paddings[i]})
+	for i := 0; i < len(fetched) && err == nil; i++ {
+		err = Assign(c.ctx, s, fetch.Variables[i], Variable{Value: row.Unbox(fetched[i]), Type: found.rest.Schema[i].Type, Padding: found.rest.Paddings[i]})
 	}
 	return c.orWarning(s, err)
 }

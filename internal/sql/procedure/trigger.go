@@ -8,12 +8,13 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // triggerRows are OLD and NEW. A column becomes a variable when it is first named.
 type triggerRows struct {
 	columns  []plan.TableColumn
-	old, now sql.Row
+	old, now value.Row
 	named    map[triggerColumn]*Variable
 	owner    *call
 }
@@ -40,7 +41,7 @@ func (r *triggerRows) find(qualifier, name string) *Variable {
 }
 
 // Fire runs the body of a trigger. Either row may be nil. It may change now.
-func Fire(ctx *sql.Context, host Host, body sqlparser.Statement, collation sql.CollationID, columns []plan.TableColumn, old, now sql.Row) error {
+func Fire(ctx *sql.Context, host Host, body sqlparser.Statement, collation sql.CollationID, columns []plan.TableColumn, old, now value.Row) error {
 	c := &call{ctx: ctx, host: host, collation: collation, memory: memory{host: host}}
 	defer c.memory.close()
 	rows := &triggerRows{columns, old, now, map[triggerColumn]*Variable{}, c}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Visitor is shown all the SQL that a routine could hand to its Host, with the variables that are in scope there.
@@ -60,7 +61,7 @@ func WalkProcedure(ctx *sql.Context, spec *sqlparser.ProcedureSpec, collation sq
 
 // WalkTrigger checks a trigger that is being made. It has both OLD and NEW, whatever its event.
 func WalkTrigger(ctx *sql.Context, body sqlparser.Statement, collation sql.CollationID, schema sql.Schema, visitor Visitor) error {
-	r := make(sql.Row, len(schema))
+	r := make(value.Row, len(schema))
 	w := &walker{call: call{ctx: ctx, collation: collation}, visitor: visitor}
 	var columns []plan.TableColumn
 	for _, c := range schema {

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/write"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -68,18 +69,18 @@ const freeStackBytes = 32 << 10
 var errActsAsReader = sqlerr.Unsupported.New("A function that a view calls cannot use a named lock, or set a system variable of the session")
 
 // CallFunction implements planner.FunctionCaller.
-func (s *host) CallFunction(stored *planner.StoredFunction, args *expr.Arguments) (any, error) {
+func (s *host) CallFunction(stored *planner.StoredFunction, args *expr.Arguments) (value.Value, error) {
 	if s.run.phase != executing {
-		return nil, sqlerr.Unsupported.New("A stored function cannot be called here; put its value in a variable")
+		return value.Null, sqlerr.Unsupported.New("A stored function cannot be called here; put its value in a variable")
 	}
 	ctx, caller := args.Env.Ctx, stored.Caller
 	f, err := s.routines.findFunction(ctx, stored)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	if s.run.enclosed && caller.StackBytes > freeStackBytes { // the limits on one statement's depth do not bound that of several
 		if err := s.memory.Hold(ctx, caller.StackBytes); err != nil {
-			return nil, err
+			return value.Null, err
 		}
 		defer s.memory.Release(caller.StackBytes)
 	}
@@ -141,12 +142,12 @@ func (h *routineHost) prepareFunction(ctx *sql.Context, stored *planner.StoredFu
 }
 
 // runFunction leaves ROW_COUNT(), FOUND_ROWS() and LAST_INSERT_ID() as they were. If it fails, it has written nothing.
-func (h *routineHost) runFunction(ctx *sql.Context, f *calledFunction) (any, error) {
+func (h *routineHost) runFunction(ctx *sql.Context, f *calledFunction) (value.Value, error) {
 	defer f.End()
 	err := f.Begin(ctx, f.args)
 	clear(f.args)
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
 	var caller surroundings
 	caller.capture(h.state)
@@ -159,11 +160,11 @@ func (h *routineHost) runFunction(ctx *sql.Context, f *calledFunction) (any, err
 	f.running, h.queries.planner.AsOf = true, f.AsOf
 	h.run.inView = h.run.inView || f.InView
 	h.access.Restore(f.own)
-	value, err := f.Run()
+	result, err := f.Run()
 	if err != nil && f.Writes && !sqlerr.EndsTransaction(err) {
 		h.tx.rollbackTo(start.point)
 	}
-	return value, err
+	return result, err
 }
 
 // formula implements procedure.Formula.

@@ -20,9 +20,9 @@ import (
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/hotrows"
@@ -149,10 +149,7 @@ func (h *routineHost) arguments(ctx *sql.Context, req *Request, ast *sqlparser.C
 			return nil, errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
 		}
 		if n := parse.Placeholder(ast.Params[i]); 0 < n && n <= len(values) { // as most are, and they need no plan
-			args[i] = procedure.Variable{Type: types[n-1], Padding: expr.Padding{Exact: true}}
-			if args[i].Value, err = row.Box(ctx, types[n-1], values[n-1]); err != nil {
-				return nil, err
-			}
+			args[i] = procedure.Variable{Value: values[n-1], Type: types[n-1], Padding: expr.Padding{Exact: true}}
 		} else if args[i], _, err = h.queries.evaluateVariable(ctx, forParameter(req, p), &ast.Params[i], req.Statement.IsPrepared()); err != nil {
 			return nil, err
 		}
@@ -197,7 +194,7 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 }
 
 // fire runs a trigger on one row.
-func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now sql.Row) error {
+func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now value.Row) error {
 	definition, err := h.parser.Definition(ctx, parse.TriggerObject, t.Name, t.Create, t.SQLMode)
 	if err != nil {
 		return err
@@ -500,7 +497,7 @@ func variableName(argument sqlparser.Expr, locals procedure.Variables) string {
 }
 
 // Fire implements storage.Session.
-func (s *host) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now sql.Row) error {
+func (s *host) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now value.Row) error {
 	return s.routines.fire(ctx, d, t, columns, old, now)
 }
 

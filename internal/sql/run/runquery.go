@@ -18,8 +18,10 @@ import (
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -184,23 +186,21 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 	case req.Describe:
 		return nil
 	}
-	var row sql.Row
+	var first value.Row
 	var several bool
 	err := r.execute(q, env, func() error {
-		if several = row != nil; several {
+		if several = first != nil; several {
 			return sql.ErrMoreThanOneRow.New()
 		}
-		var err error
-		if row, err = output.RowOf(env, q.Results); err != nil {
-			return err
-		}
+		first = make(value.Row, len(q.Results))
 		reserved := r.memory.Reserve() // until the variables are charged for them
 		defer reserved.Release()
-		for i := range row {
-			if err := r.makeLasting(env.Ctx, &row[i]); err != nil {
+		for i, result := range q.Results {
+			var err error
+			if first[i], err = r.lastingValue(env, result.Value); err != nil {
 				return err
 			}
-			if err := reserved.Add(env.Ctx, procedure.ChargeFor(row[i])); err != nil {
+			if err := reserved.Add(env.Ctx, procedure.ChargeFor(first[i])); err != nil {
 				return err
 			}
 		}
@@ -209,12 +209,12 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 	if err != nil && !several { // as in MySQL, the first of several rows is assigned
 		return err
 	}
-	if row == nil {
+	if first == nil {
 		r.noteRows(0, env.FoundRows)
 		return procedure.NoData(env.Ctx, req.Locals)
 	}
 	for i, name := range into.Variables {
-		from := procedure.Variable{Value: row[i], Type: q.Schema[i].Type, Padding: expr.AssignedPadding(q.Results[i].Value)}
+		from := procedure.Variable{Value: first[i], Type: q.Schema[i].Type, Padding: expr.AssignedPadding(q.Results[i].Value)}
 		if err := procedure.Assign(env.Ctx, req.Locals, name.String(), from); err != nil {
 			return err
 		}
@@ -231,7 +231,11 @@ func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparse
 // mode a bad value is an error.
 func (r *queryRunner) evaluate(ctx *sql.Context, req *Request, e *sqlparser.Expr, toStore bool) (any, sql.Type, error) {
 	v, _, err := r.evaluateVariable(ctx, &req.Input, e, toStore)
-	return v.Value, v.Type, err
+	if err != nil {
+		return nil, v.Type, err
+	}
+	boxed, err := row.Box(ctx, v.Type, v.Value)
+	return boxed, v.Type, err
 }
 
 // evaluateVariable is evaluate for a value that a routine's variable may be given.
@@ -242,10 +246,8 @@ func (r *queryRunner) evaluateVariable(ctx *sql.Context, in *planner.Input, e *s
 		return v, nil, err
 	}
 	err = r.execute(q, env, func() (err error) {
-		if v.Value, err = expr.EvalBoxed(env, q.Results[0].Value); err != nil {
-			return err
-		}
-		return r.makeLasting(env.Ctx, &v.Value)
+		v.Value, err = r.lastingValue(env, q.Results[0].Value)
+		return err
 	})
 	if err == nil && toStore {
 		err = expr.StrictError(env)
@@ -254,13 +256,13 @@ func (r *queryRunner) evaluateVariable(ctx *sql.Context, in *planner.Input, e *s
 	return v, q, err
 }
 
-// makeLasting fetches a large value that a variable is about to be given. The variable may outlive the transaction, which
+// lastingValue returns a result that a variable is about to be given, and fetches it if it is large. The variable may outlive the transaction, which
 // is all that keeps the blob from being collected. A trigger's or a function's variables do not, and a blob that it leaves in NEW need not be read.
-func (r *queryRunner) makeLasting(ctx *sql.Context, value *any) (err error) {
-	if !r.run.enclosed {
-		*value, err = sql.UnwrapAny(ctx, *value)
+func (r *queryRunner) lastingValue(env *expr.Env, result *expr.Column) (value.Value, error) {
+	if r.run.enclosed {
+		return env.Columns[result.ID], nil
 	}
-	return err
+	return expr.Lasting(env, env.Columns[result.ID], result.T)
 }
 
 var errHiddenView = sqlerr.Code{Number: 1345, State: "HY000"}

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -207,7 +208,7 @@ func (st *setter) apply(ctx *sql.Context, x assignment, before *firstValues) (er
 	old := st.vars.Get(name)
 	switch {
 	case x.scope == sqlparser.SetScope_User:
-		err = procedure.Assign(ctx, nil, "@"+x.name, procedure.Variable{Value: x.value, Type: x.t})
+		err = procedure.Assign(ctx, nil, "@"+x.name, procedure.Variable{Value: row.Unbox(x.value), Type: x.t})
 	case x.name == sql.AutoCommitSessionVar && st.run.enclosed:
 		err = ddl.ErrEnclosedAutocommit
 	case st.run.inView && !st.vars.OfRoutine(name):

@@ -29,6 +29,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -41,7 +42,7 @@ type Session interface {
 	Past(ctx *sql.Context, d *Database, at base.Timestamp) (*Database, error)
 
 	// Fire runs a trigger of d on a row. It may change now, which like old may be nil.
-	Fire(ctx *sql.Context, d *Database, t *Trigger, columns []plan.TableColumn, old, now sql.Row) error
+	Fire(ctx *sql.Context, d *Database, t *Trigger, columns []plan.TableColumn, old, now value.Row) error
 
 	// UseTable waits for any LOCK TABLES that is in the way, and holds off later ones until the transaction ends.
 	UseTable(ctx *sql.Context, d *Database, c tablelock.Claim) error

@@ -213,22 +213,9 @@ func (t *Table) Triggers(ctx *sql.Context) (plan.Triggers, error) {
 
 func (t *tableTriggers) Has(at plan.Moment) bool { return len(t.byMoment[at]) > 0 }
 
-// Fire boxes the rows, as a routine's variables are boxed.
 func (t *tableTriggers) Fire(ctx *sql.Context, at plan.Moment, old, now value.Row) (err error) {
-	l := t.table.layout
-	var boxed [2]sql.Row
-	for which, r := range [...]value.Row{old, now} {
-		for i := 0; i < len(r) && err == nil; i++ {
-			var v any
-			v, err = row.Box(ctx, l.schema[i].Type, r[i])
-			boxed[which] = append(boxed[which], v)
-		}
-	}
 	for i := 0; i < len(t.byMoment[at]) && err == nil; i++ {
-		err = session(ctx).Fire(ctx, t.table.db, t.byMoment[at][i], l.planned.Columns, boxed[0], boxed[1])
-	}
-	if !at.After {
-		copy(now, row.UnboxAll(boxed[1]))
+		err = session(ctx).Fire(ctx, t.table.db, t.byMoment[at][i], t.table.layout.planned.Columns, old, now)
 	}
 	return err
 }
