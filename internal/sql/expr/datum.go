@@ -185,6 +185,10 @@ func (x datum) number() value.Value {
 		switch member := doc.(type) {
 		case nil, []any, map[string]any:
 			return value.Text("a document") // which begins with no number
+		case *apd.Decimal: // which stands for a whole double, and so may be a zero that has a sign
+			if member.IsZero() && member.Negative {
+				return value.Float(math.Copysign(0, -1))
+			}
 		case document.Typed:
 			if _, printsAsText := member.Value.(string); printsAsText {
 				return value.Text("a " + member.Type.String())

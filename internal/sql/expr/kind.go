@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -37,41 +38,36 @@ const (
 	kindOpaque // geometries and vectors, which only go-mysql-server looks into
 )
 
-func kindOf(t sql.Type) kind {
-	switch t.Type() {
-	case sqltypes.Null:
-		return kindNull
-	case sqltypes.Int8, sqltypes.Int16, sqltypes.Int24, sqltypes.Int32, sqltypes.Int64:
-		return kindSigned
-	case sqltypes.Uint8, sqltypes.Uint16, sqltypes.Uint24, sqltypes.Uint32, sqltypes.Uint64:
-		return kindUnsigned
-	case sqltypes.Decimal:
-		return kindDecimal
-	case sqltypes.Float32, sqltypes.Float64:
-		return kindFloat
-	case sqltypes.Year:
-		return kindYear
-	case sqltypes.Bit:
-		return kindBit
-	case sqltypes.Char, sqltypes.VarChar, sqltypes.Text:
-		return kindText
-	case sqltypes.Binary, sqltypes.VarBinary, sqltypes.Blob:
-		return kindBytes
-	case sqltypes.Enum:
-		return kindEnum
-	case sqltypes.Set:
-		return kindSet
-	case sqltypes.Date:
-		return kindDate
-	case sqltypes.Datetime, sqltypes.Timestamp:
-		return kindMoment
-	case sqltypes.Time:
-		return kindSpan
-	case sqltypes.TypeJSON:
-		return kindJSON
+// kindsOfTypes goes by the low byte of a type's code in the protocol, since the other bits are flags.
+var kindsOfTypes = func() (kinds [256]kind) {
+	for i := range kinds {
+		kinds[i] = kindOpaque
 	}
-	return kindOpaque
-}
+	for k, codes := range map[kind][]querypb.Type{
+		kindNull:     {sqltypes.Null},
+		kindSigned:   {sqltypes.Int8, sqltypes.Int16, sqltypes.Int24, sqltypes.Int32, sqltypes.Int64},
+		kindUnsigned: {sqltypes.Uint8, sqltypes.Uint16, sqltypes.Uint24, sqltypes.Uint32, sqltypes.Uint64},
+		kindDecimal:  {sqltypes.Decimal},
+		kindFloat:    {sqltypes.Float32, sqltypes.Float64},
+		kindYear:     {sqltypes.Year},
+		kindBit:      {sqltypes.Bit},
+		kindText:     {sqltypes.Char, sqltypes.VarChar, sqltypes.Text},
+		kindBytes:    {sqltypes.Binary, sqltypes.VarBinary, sqltypes.Blob},
+		kindEnum:     {sqltypes.Enum},
+		kindSet:      {sqltypes.Set},
+		kindDate:     {sqltypes.Date},
+		kindMoment:   {sqltypes.Datetime, sqltypes.Timestamp},
+		kindSpan:     {sqltypes.Time},
+		kindJSON:     {sqltypes.TypeJSON},
+	} {
+		for _, code := range codes {
+			kinds[uint8(code)] = k
+		}
+	}
+	return kinds
+}()
+
+func kindOf(t sql.Type) kind { return kindsOfTypes[uint8(t.Type())] }
 
 func (k kind) isInteger() bool {
 	return k == kindSigned || k == kindUnsigned || k == kindYear || k == kindBit

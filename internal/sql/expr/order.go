@@ -203,7 +203,7 @@ func newStringOrder(collation sql.CollationID, sorter sql.CollationSorter) *stri
 	t := stringType(collation, unbounded)
 	keys, _ := sortkey.For(t)
 	o := &stringOrder{whole: sortkey.WholeStrings(t), sorter: sorter, pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
-	o.charset, o.keys = collation.CharacterSet(), keys.WeighedBy(func(c rune) int32 { return int32(o.weigh(c)) }).Weights()
+	o.charset, o.keys = collation.CharacterSet(), keys.WeighedBy(sorter).Weights()
 	o.lumps = sorter(0x10000) == sorter(0x10001)
 	for c := range o.ascii {
 		o.ascii[c] = uint32(sorter(rune(c)))

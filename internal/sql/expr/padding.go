@@ -54,7 +54,7 @@ var widthsOfFloats = map[querypb.Type]int{sqltypes.Float32: 12, sqltypes.Float64
 // In any other case, a FLOAT goes to a string as a DOUBLE, and a BIT as its number.
 func (p Padding) Assigned(v value.Value, from, to sql.Type) (value.Value, sql.Type) {
 	switch {
-	case v.IsNull():
+	case v.IsNull(), v.Form() > value.FormFloat, kindOf(to).isNumber(): // only a number that becomes a string is changed
 	case types.IsTextBlob(to) && (p.Width > 0 || p.roundsFloat(from)):
 		return p.spelled(v, from)
 	case types.IsText(to) && from.Type() == sqltypes.Float32:

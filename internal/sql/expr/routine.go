@@ -76,5 +76,7 @@ func (env *Env) IsQuiet() bool { return env.quiet }
 // Reset readies an Env for another execution. It keeps only the Params, whose values may change.
 func (env *Env) Reset(ctx *sql.Context) {
 	env.state.reset()
-	*env = Env{Ctx: ctx, Params: env.Params, state: env.state}
+	params, state := env.Params, env.state
+	*env = Env{} // which is quicker than to copy a literal
+	env.Ctx, env.Params, env.state = ctx, params, state
 }

@@ -39,6 +39,9 @@ func (s *states) add(node, kept any) {
 }
 
 func (s *states) reset() {
+	if len(s.first) == 0 {
+		return
+	}
 	clear(s.first)
 	clear(s.rest)
 	s.first = s.first[:0]

@@ -142,6 +142,9 @@ func (x datum) storeOpaque(env *Env, to sql.Type) (value.Value, error) {
 
 // isBeyond reports whether x is out of a type's range before it is rounded or taken for its bits, which could bring it in.
 func (x datum) isBeyond(to sql.Type) bool {
+	if x.v.Form() > value.FormFloat {
+		return false
+	}
 	switch from, target := kindOf(x.t), kindOf(to); {
 	case from == kindDecimal && (target == kindUnsigned || target == kindYear || target == kindBit):
 		return signOf(x.v) < 0

@@ -129,7 +129,9 @@ func (c *call) holds(s *scope, operand expr.Expr, e *sqlparser.Expr) (_ bool, er
 		return false, err
 	}
 	var condition expr.Expr
-	if operand == nil {
+	if operand == nil && tested.Value.Form() == value.FormInt { // as that of a comparison is
+		return expr.IsTrue(tested.Value), nil
+	} else if operand == nil {
 		condition, err = expr.Condition(tested)
 	} else {
 		condition, err = (&expr.Builder{Ctx: c.ctx}).Compare(expr.Equal, operand, tested)

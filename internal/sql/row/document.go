@@ -12,20 +12,29 @@ import (
 // A JSON value is its stored form, in bytes or in a blob, or else a value.Document: a tree, or an *Unparsed.
 
 // tree is a document that has been parsed or computed.
-type tree struct{ root any }
+type tree struct {
+	root any
+	self value.Document // see value.ParsedAt
+}
 
-func (t tree) Stored(context.Context) ([]byte, error) { return storedDocument(t.root) }
+func (t *tree) Stored(context.Context) ([]byte, error) { return storedDocument(t.root) }
 
 // Document returns the value of a parsed document.
-func Document(root any) value.Value { return value.Parsed(tree{root}) }
+func Document(root any) value.Value {
+	t := &tree{root: root}
+	t.self = t
+	return value.ParsedAt(&t.self)
+}
 
 // DocumentOf is the reverse of Document. It returns false for any value that Document did not make.
 func DocumentOf(v value.Value) (root any, ok bool) {
 	if v.Form() != value.FormDocument {
 		return nil, false
 	}
-	t, ok := v.Document().(tree)
-	return t.root, ok
+	if t, ok := v.Document().(*tree); ok {
+		return t.root, true
+	}
+	return nil, false
 }
 
 // Parse returns the parsed document of any JSON value that is not NULL.
@@ -44,7 +53,7 @@ func Parse(ctx context.Context, v value.Value) (root any, err error) {
 	case boxedDocument:
 		return d.ToInterface(ctx)
 	default:
-		return d.(tree).root, nil
+		return d.(*tree).root, nil
 	}
 }
 
@@ -53,7 +62,9 @@ func Searchable(v value.Value) value.Value {
 	if v.Form() != value.FormBytes {
 		return v
 	}
-	return value.Parsed(&Unparsed{stored: v.Bytes()})
+	u := &Unparsed{stored: v.Bytes()}
+	u.self = u
+	return value.ParsedAt(&u.self)
 }
 
 // UnparsedOf returns nil for any value that Searchable did not make.

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/value"
 )
 
 // Unparsed is a document as a scan yields it. Most filters want one member, which is found without parsing the rest.
@@ -16,6 +17,7 @@ type Unparsed struct {
 	stored   []byte
 	parsed   any // a types.JSONDocument, once it has been asked for
 	searches int
+	self     value.Document // see value.ParsedAt
 }
 
 // Text returns about what a client would see.

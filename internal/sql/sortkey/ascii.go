@@ -3,10 +3,33 @@ package sortkey
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/value/keypart"
 )
+
+// asciiWeights has a collation's weight for each ASCII character, which its sorter would look up in a map.
+type asciiWeights [utf8.RuneSelf]uint32
+
+var asciiWeightsByCollation sync.Map
+
+// asciiWeightsOf returns nil for a collation that has no weights.
+func asciiWeightsOf(collation sql.CollationID) *asciiWeights {
+	if known, ok := asciiWeightsByCollation.Load(collation); ok {
+		return known.(*asciiWeights)
+	} else if collation.Sorter() == nil {
+		return nil
+	}
+	table := new(asciiWeights)
+	for c := range table {
+		table[c] = uint32(collation.Sorter()(rune(c)))
+	}
+	asciiWeightsByCollation.Store(collation, table)
+	return table
+}
 
 // asciiUnits has what each ASCII character adds to a key. That is well defined only in a collation
 // of one level that neither pads nor contracts such characters, as the default one is.

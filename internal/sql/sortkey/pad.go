@@ -3,6 +3,7 @@ package sortkey
 import (
 	"cmp"
 	"iter"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -38,9 +39,11 @@ func (c Codec) Unpadded() Codec {
 func (c Codec) Loose() bool { return c.loose || c.outdated }
 
 // next returns the weight of the first character of s, and what follows it.
-func (c Codec) next(s string) (weight uint32, rest string) {
+func (c *Codec) next(s string) (weight uint32, rest string) {
 	if c.runes == nil {
 		return uint32(s[0]), s[1:]
+	} else if s[0] < utf8.RuneSelf {
+		return c.ascii[s[0]], s[1:]
 	}
 	r, size := c.runes.NextRune(s)
 	return uint32(c.weigh(r)), s[max(size, 1):]
@@ -80,9 +83,11 @@ func (p *padder) append(dst []byte, weight uint32) []byte {
 }
 
 func (c Codec) appendPadded(dst []byte, s string, prefix int) []byte {
-	padder := padder{space: uint32(c.weigh(' '))}
+	padder := padder{space: c.ascii[' ']}
 	dst = append(dst, keypart.List)
-	for weight := range c.weights(s, prefix) {
+	for n := cmp.Or(prefix, len(s)); n > 0 && s != ""; n-- {
+		var weight uint32
+		weight, s = c.next(s)
 		dst = padder.append(dst, weight)
 	}
 	return c.endList(dst)
@@ -91,7 +96,7 @@ func (c Codec) appendPadded(dst []byte, s string, prefix int) []byte {
 // endList appends what follows the last character of a string.
 func (c Codec) endList(dst []byte) []byte {
 	if c.pads {
-		dst = keypart.AppendUnit(dst, uint32(c.weigh(' '))+1)
+		dst = keypart.AppendUnit(dst, c.ascii[' ']+1)
 	}
 	return append(dst, keypart.EndOfList)
 }

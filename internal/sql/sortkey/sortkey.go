@@ -49,6 +49,7 @@ type Codec struct {
 	family family
 	runes  encodings.Encoder   // of texts; nil for binary strings
 	weigh  sql.CollationSorter // of texts
+	ascii  *asciiWeights       // of texts
 	pads   bool                // trailing spaces do not count
 	loose  bool                // they should not, but do
 
@@ -76,13 +77,14 @@ func For(t sql.Type) (Codec, bool) {
 		collation := t.(sql.StringType).Collation()
 		c.family, c.runes, c.weigh = texts, collation.CharacterSet().Encoder(), collation.Sorter()
 		c.pads, c.whole = Pads(t), WholeStrings(t)
+		c.ascii = asciiWeightsOf(collation)
 	default:
 		return c, sqltypes.IsIntegral(t.Type())
 	}
 	return c, true
 }
 
-// WeighedBy returns c with other weights for single characters. Its keys are not for storing.
+// WeighedBy returns c with other weights for single characters beyond ASCII. Its keys are not for storing.
 func (c Codec) WeighedBy(sorter sql.CollationSorter) Codec {
 	c.weigh = sorter
 	return c
@@ -159,8 +161,9 @@ func (c Codec) appendString(dst []byte, s string, prefix int) []byte {
 	}
 	dst = append(dst, keypart.List)
 	for ; len(s) > 0 && prefix > 0; prefix-- {
-		r, size := c.runes.NextRune(s)
-		dst, s = keypart.AppendUnit(dst, uint32(c.weigh(r))), s[max(size, 1):]
+		var weight uint32
+		weight, s = c.next(s)
+		dst = keypart.AppendUnit(dst, weight)
 	}
 	return append(dst, keypart.EndOfList)
 }

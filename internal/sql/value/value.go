@@ -111,7 +111,10 @@ type Document interface {
 }
 
 // Parsed returns the value of a document.
-func Parsed(d Document) Value { return object(tagOf(FormDocument, 0), &d) }
+func Parsed(d Document) Value { return ParsedAt(&d) }
+
+// ParsedAt is Parsed, but keeps the pointer. To save an allocation, that may be to a field of the document itself.
+func ParsedAt(d *Document) Value { return object(tagOf(FormDocument, 0), d) }
 
 // Document reads a value of FormDocument.
 func (v Value) Document() Document { return *objectIn[Document](v, tagOf(FormDocument, 0)) }
