@@ -17,6 +17,7 @@ import (
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -72,7 +73,7 @@ func (c comparison) text(v any, t sql.Type) string {
 	if _, isOK := v.(types.OkResult); v == nil || isOK {
 		return fmt.Sprint(v)
 	}
-	text, err := expr.TextBoxed(c.env, v, t)
+	text, err := expr.Text(c.env, row.Unbox(v), t)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -346,7 +346,7 @@ func (e *edit) literalDefault(c *catalog.Column, ast sqlparser.Expr, invalid err
 	if types.IsBit(t) {
 		return fmt.Sprint(v)
 	}
-	switch text := must(expr.TextBoxed(env, v, t)); {
+	switch text := must(expr.Text(env, row.Unbox(v), t)); {
 	case types.IsNumber(t) || types.IsYear(t):
 		return text
 	case types.IsBinaryType(t) && text != "":

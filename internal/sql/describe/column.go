@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -20,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -281,21 +281,21 @@ func (c column) constant(ctx *sql.Context) (string, error) {
 		return "", err
 	}
 	env := &expr.Env{Ctx: ctx}
-	v, err := expr.EvalBoxed(env, e)
-	if err != nil || v == nil {
+	v, err := e.Eval(env)
+	if err != nil || v.IsNull() {
 		return "", err
 	}
-	stored, misfit := expr.StoreBoxed(env, v, e.Type(), c.t)
+	stored, misfit := expr.Store(env, v, e.Type(), c.t)
 	if misfit != nil { // such as a zero date, which the session's sql_mode forbids
-		return expr.TextBoxed(env, v, e.Type())
+		return expr.Text(env, v, e.Type())
 	}
-	if instant, ok := stored.(time.Time); ok && c.t.Type() == sqltypes.Timestamp && zone.Of(ctx) != nil {
-		stored = zone.Of(ctx).Show(instant)
+	if c.t.Type() == sqltypes.Timestamp && zone.Of(ctx) != nil {
+		stored = value.Time(zone.Of(ctx).Show(stored.Time()))
 	}
-	if bits, ok := stored.(uint64); ok && c.t.Type() == sqltypes.Bit {
-		return fmt.Sprintf("b'%b'", bits), nil
+	if c.t.Type() == sqltypes.Bit {
+		return fmt.Sprintf("b'%b'", stored.Uint()), nil
 	}
-	text, err := expr.TextBoxed(env, stored, c.t)
+	text, err := expr.Text(env, stored, c.t)
 	return PaddingOf(c.field(ctx)).Pad(text, c.t.Type()), err
 }
 

@@ -145,7 +145,7 @@ func (c *collection) Add(env *Env, args []value.Value) error {
 		c.object, c.shared = make(map[string]any, len(previous)), false
 		maps.Copy(c.object, previous)
 	}
-	c.object[key], c.bytes = member, c.bytes+memberBytes(key)
+	c.object[unpinned(key)], c.bytes = member, c.bytes+memberBytes(key)
 	return err
 }
 

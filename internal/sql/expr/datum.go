@@ -312,10 +312,19 @@ func isDouble(v any) bool {
 	return ok
 }
 
-// detached returns a value that pins no page. A longer string is a large part of its page, or has memory of its own.
+// unpinned returns a string that keeps no page in memory, for what may be kept long and is charged only for its own bytes.
+// A long string is not copied, as it is a large part of its page, or has memory of its own.
+func unpinned(text string) string {
+	if len(text) < smallBytes {
+		return strings.Clone(text)
+	}
+	return text
+}
+
+// detached is unpinned for any value.
 func detached(v value.Value) value.Value {
-	if text, ok := asString(v); ok && len(text) < smallBytes {
-		return v.Clone()
+	if text, ok := asString(v); ok {
+		return value.Text(unpinned(text))
 	}
 	return v
 }

@@ -62,3 +62,30 @@ func TestTheUsualSpellingOfADate(t *testing.T) {
 		}
 	}
 }
+
+// A sort or an aggregate is charged for the bytes of a document, so that must not keep alive the pages that its strings came from.
+func TestWhatIsKeptBorrowsNoBytesOfARow(t *testing.T) {
+	ctx, _ := newContext()
+	b, column := &Builder{Ctx: ctx}, &Column{ID: 1, T: types.LongText}
+	for _, c := range []struct {
+		aggregate *Aggregate
+		want      string
+	}{
+		{must(b.Aggregate("max", []Expr{column})), "$.a"},
+		{must(b.Aggregate("json_objectagg", []Expr{column, column})), `{"$.a": "$.a"}`},
+		{must(b.Aggregate("max", []Expr{must(b.Call("json_object", column, column))})), `{"$.a": "$.a"}`},
+		{must(b.Aggregate("max", []Expr{must(b.Call("json_set", text("{}"), column, column))})), `{"a": "$.a"}`},
+	} {
+		page := []byte("$.a")
+		env, kept := &Env{Ctx: ctx, Columns: []value.Value{value.Null, value.Bytes(page)}}, c.aggregate.NewAccumulator()
+		var args []value.Value
+		for _, e := range c.aggregate.Args {
+			args = append(args, must(e.Eval(env)))
+		}
+		err := kept.Add(env, args)
+		clear(page)
+		if got := must(Text(env, must(kept.Result(env)), c.aggregate.T)); err != nil || got != c.want {
+			t.Errorf("%s of %s is %q, %v once the row has gone", c.aggregate.Name, c.aggregate.Args, got, err)
+		}
+	}
+}

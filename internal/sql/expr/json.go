@@ -94,14 +94,18 @@ func (a *Arguments) document(i int) any {
 	return doc
 }
 
-// remember takes the value of e. If that is a column's document in its stored form, the column keeps it from now on in
-// a form that is parsed at most once, however many functions and rows of a join read it.
+// remember takes the value of e. If that is a column's document in its stored form, it returns one that is parsed at most
+// once, however many functions and rows of a join read it. The column keeps its bytes, which an operator knows how to hold.
 func (env *Env) remember(e Expr, v value.Value) value.Value {
-	if column, ok := e.(*Column); ok && v.Form() == value.FormBytes && column.T.Type() == sqltypes.TypeJSON {
-		v = row.Searchable(v)
-		env.Columns[column.ID] = v
+	column, ok := e.(*Column)
+	if !ok || v.Form() != value.FormBytes || column.T.Type() != sqltypes.TypeJSON {
+		return v
 	}
-	return v
+	last := State[struct{ stored, searchable value.Value }](env, column.ID)
+	if !value.Identical(v, last.stored) {
+		last.stored, last.searchable = v, row.Searchable(v)
+	}
+	return last.searchable
 }
 
 // takeUnparsed takes the first argument as a scan has left it, if that is unparsed.
@@ -201,7 +205,7 @@ func (a *Arguments) path(i int) document.Path {
 	}
 	kept := State[parsed](a.Env, &a.call.args[i])
 	if text := a.Text(i); text != kept.text || text == "" {
-		path, err := document.ParsePath(text)
+		path, err := document.ParsePath(unpinned(text))
 		if err != nil {
 			a.Fail(err)
 			return nil
@@ -268,7 +272,7 @@ func jsonObject(a *Arguments) value.Value {
 		}
 		key := a.Text(i)
 		a.Fail(checkUnicode(key))
-		object[key] = a.member(i + 1)
+		object[unpinned(key)] = a.member(i + 1)
 	}
 	return a.made(object)
 }

@@ -178,7 +178,7 @@ func (x datum) member() any {
 	if doc, ok := row.DocumentOf(x.v); ok {
 		return doc
 	}
-	return x.text()
+	return unpinned(x.text())
 }
 
 // opaque returns how bytes print in a document: the protocol's number for their type, and then lines of base 64.

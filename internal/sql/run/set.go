@@ -169,7 +169,7 @@ func (st *setter) settingValue(ctx *sql.Context, req *Request, x assignment, ast
 	if v == nil || err != nil || types.IsFloat(t) {
 		return v, err
 	}
-	text, err := expr.TextBoxed(&expr.Env{Ctx: ctx}, v, t)
+	text, err := expr.Text(&expr.Env{Ctx: ctx}, row.Unbox(v), t)
 	switch {
 	case err != nil || !types.IsInteger(t):
 		return text, err
