@@ -43,7 +43,7 @@ The others are `patches/value-of-*-bytes.patch`, and each changes only `layout.g
 
 - **A decimal carries its own scale**, since a quotient has more places than its type shows. It is a scaled integer up to 63 bits, and an `apd.Decimal` beyond. A `Sum` carries each overflow aside, and so stays quick.
 - **A date is the microseconds that rows hold**, with the rank of a [partial date](partial-dates.md) in its tag. MySQL's packed form would cost calendar arithmetic in every decode and every key.
-- **A TIMESTAMP is always an instant.** Boxed values are readings of the session's clock, with a marker for the hour that comes twice. The binder will insert that conversion as a cast.
+- **A TIMESTAMP was to be always an instant.** It has stayed a reading of the session's clock: see [expressions](unboxed-expressions.md).
 - **A Type points to its Collation**, whose weights are behind an interface that `sortkey` implements. So `value` does not depend on go-mysql-server even indirectly.
   Coercibility is not in the type: only the binder asks for it, and of an expression.
 - **Strings borrow their bytes**, until their batch is reset. An upload outlives its statement, so `EncodeRow` copies a value that it uploads.
@@ -64,9 +64,7 @@ The boxed path is no slower. In the best runs, before and after: encoding a row 
 1. **Tables.** Build `StoredColumn`s with `catalog.Column.ValueType`. Scans and point reads fill batches, with one `Decoder` for the filter. An old index takes its weights from `sortkey.Codec.Weights`.
    `Codec.Locate`, which places a bound among a column's values, still takes boxed values. Reading blobs ahead, and counting their memory, must move from `row.large` to the operator that calls `Fetch`.
 2. **The binder** gives each expression a `Type`, in place of `sql.Type`, `Bounds`, `Padding` and `Nullable`. This can start at the same time.
-3. **Expressions:** columns, constants, comparisons, logic and arithmetic, and then casts. Rare functions can stay behind the bridge until the end. Division is still in `expr`.
-   `expr.stringOrder` has two things that `Weights.Compare` lacks, and must move into `sortkey` first: a table for ASCII, which is quicker, and the exact order of computed text in a one-byte character set, **which changes answers**.
-   JSON has no order in `value`, so an expression must turn a document into its key.
+3. **Expressions** are [done](unboxed-expressions.md). That page says what step 2 still needs.
 4. **Writes** use `EncodeRow`, `AppendKey` and `Identical`. Then `row.Format.Encode` can go.
 5. **The wire** prints batches, and reads parameters into values that borrow the packet.
 6. **Sorts, groups and joins** use `Arena`, `Hasher`, `AppendSortKey` and `Sum`. Spills and forwarded statements need a packed form of values and types, which is not written.
