@@ -2,6 +2,7 @@ package storage
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
@@ -35,6 +36,8 @@ func (c *keyCodec) appendPart(ctx *sql.Context, dst []byte, v value.Value, prefi
 func (c *keyCodec) appendEqualTo(ctx *sql.Context, dst []byte, v value.Value, t sql.Type) (_ []byte, possible bool, _ error) {
 	if form := v.Form(); c.typ.Kind == value.KindInt && (form == value.FormInt || form == value.FormUint) {
 		return value.AppendKey(dst, c.typ, v, 0), true, nil // as integers of all sizes share one encoding
+	} else if form == value.FormBytes && c.typ.Kind == value.KindVarChar && types.IsTextOnly(t) {
+		return value.AppendKey(dst, c.typ, v, 0), true, nil
 	}
 	boxed, err := row.Box(ctx, t, v)
 	if err != nil {
