@@ -66,4 +66,4 @@ It would not by itself free those packages of the library, since they also name 
 2. Move character sets from `expr` to `sortkey`, with `stringOrder`, and name collations by `*value.Collation`.
 3. Change `Expr.Type`. Take care that `MIN`, `IF` and subqueries pass their operand's type on, and must drop its `ZEROFILL` and its bounds.
 
-These still convert to boxed values: a session's variables, the rows of a cursor, a bound that must be converted for its index, geometries, and the few functions in `library.go`.
+These still convert to boxed values: a session's variables, the rows of a cursor, the bounds of a range and the items of its list, geometries, and the few functions in `library.go`.
