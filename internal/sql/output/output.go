@@ -225,10 +225,7 @@ func (o *Buffer) print(env *expr.Env, v value.Value, t sql.Type, field *querypb.
 		text := expr.AppendScalar(room[:0], v, t)
 		printed = sqltypes.MakeTrusted(code, append(o.text.Reserve(len(text)), text...))
 	} else {
-		if v.MayPin() {
-			v = o.text.Keep(v)
-		}
-		printed, err = expr.Encode(env, v, t)
+		printed, err = expr.Encode(env, o.text.Unpin(v), t)
 	}
 	if !sqltypes.IsFloat(field.Type) { // see ShowFloats
 		printed = padded(printed, field)

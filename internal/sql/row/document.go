@@ -79,6 +79,9 @@ func UnparsedOf(v value.Value) *Unparsed {
 // Stored implements value.Document.
 func (u *Unparsed) Stored(context.Context) ([]byte, error) { return u.stored, nil }
 
+// Borrowed implements value.BorrowingDocument.
+func (u *Unparsed) Borrowed() []byte { return u.stored }
+
 // TextOf returns a stored document as a client sees it.
 func TextOf(stored []byte) []byte {
 	text, _, _ := bytes.Cut(stored, []byte{endOfText})

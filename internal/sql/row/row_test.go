@@ -167,3 +167,13 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestADocumentThatHasBeenSearchedIsKeptWithoutItsPage(t *testing.T) {
+	var arena value.Arena
+	page := []byte(`{"a": 1}`)
+	kept := arena.Unpin(Searchable(value.Bytes(page)))
+	clear(page)
+	if stored, err := Stored(t.Context(), kept); err != nil || stored.Text() != `{"a": 1}` {
+		t.Errorf("got %v, %v", stored, err)
+	}
+}

@@ -42,11 +42,24 @@ func (a *Arena) Keep(v Value) Value {
 // MayPin reports whether v is a string that may lie in a page of the tree, and keep all of that in memory. A longer string has memory of its own.
 func (v Value) MayPin() bool { return v.Form() == FormBytes && len(v.Bytes()) <= field.MaxInlineBytes }
 
-// AppendUnpinned appends values to dst, having copied those that MayPin. So whoever holds many rows holds only their own bytes.
+// Unpin returns a value that keeps no page in memory. So whoever holds many values holds only their own bytes.
+func (a *Arena) Unpin(v Value) Value {
+	if v.Form() == FormDocument {
+		if d, ok := v.Document().(BorrowingDocument); ok {
+			v = Bytes(d.Borrowed())
+		}
+	}
+	if v.MayPin() {
+		return a.Keep(v)
+	}
+	return v
+}
+
+// AppendUnpinned appends Unpin of each value to dst.
 func (a *Arena) AppendUnpinned(dst []Value, values ...Value) []Value {
 	for _, v := range values {
-		if v.MayPin() {
-			v = a.Keep(v)
+		if v.Form() >= FormBytes {
+			v = a.Unpin(v)
 		}
 		dst = append(dst, v)
 	}

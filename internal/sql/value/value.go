@@ -104,10 +104,16 @@ func InBlob(ref base.BlobRef, source Blobs) Value {
 func (v Value) Blob() *Blob { return objectIn[Blob](v, tagOf(FormBlob, 0)) }
 
 // Document is JSON that has been parsed or computed, so that a chain of functions need not print and parse it at each step.
-// It never changes, and borrows nothing.
+// It never changes, and borrows nothing unless it is a BorrowingDocument.
 type Document interface {
 	// Stored returns the form that it has in a row.
 	Stored(context.Context) ([]byte, error)
+}
+
+// BorrowingDocument is a Document that borrows its stored form, as a value of FormBytes would.
+type BorrowingDocument interface {
+	Document
+	Borrowed() []byte
 }
 
 // Parsed returns the value of a document.
