@@ -11,6 +11,7 @@ package page
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 )
@@ -86,8 +87,11 @@ func (p Page) Entries() []kv.Write { return p.AppendEntries(make([]kv.Write, 0, 
 
 // AppendEntries appends the entries from one up to but not including another.
 func (p Page) AppendEntries(dst []kv.Write, from, to int) []kv.Write {
-	for values := p.Len(); from < to; from++ {
-		dst = append(dst, kv.Write{Key: p.str(from), Value: p.str(values + from)})
+	start, values := len(dst), p.Len()
+	dst = slices.Grow(dst, to-from)[:start+to-from]
+	for i := range to - from {
+		w := &dst[start+i] // which is quicker than to append one
+		w.Key, w.Value = p.str(from+i), p.str(values+from+i)
 	}
 	return dst
 }

@@ -100,14 +100,14 @@ func (w *writer) claimLoosely(ctx *sql.Context, ix *index, r value.Row, ownKey [
 		}
 		values[i] = w.sought(ctx, p.ordinal, v)
 	}
-	return ix.eachCandidate(ctx, w.tx, values, forWrite, func(candidate found) error {
-		if bytes.Equal(candidate.key, ownKey) {
+	return ix.eachCandidate(ctx, w.tx, values, forWrite, func(key []byte, stored kv.Value) error {
+		if bytes.Equal(key, ownKey) {
 			return nil
 		}
-		if equal, err := w.equalsStored(ctx, ix, r, candidate.value); err != nil || !equal {
+		if equal, err := w.equalsStored(ctx, ix, r, stored); err != nil || !equal {
 			return err
 		}
-		return w.duplicate(ctx, ix, r, candidate.key)
+		return w.duplicate(ctx, ix, r, key)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -152,8 +153,8 @@ type quorum struct {
 }
 
 // isMetBy counts an entry, and reports whether its row now has just enough. So a row passes at most once.
-func (q *quorum) isMetBy(ix *index, entry found) (bool, error) {
-	locator, _, err := ix.splitEntry(entry.key, entry.value)
+func (q *quorum) isMetBy(ix *index, key []byte, entry kv.Value) (bool, error) {
+	locator, _, err := ix.splitEntry(key, entry)
 	if err != nil {
 		return false, err
 	}

@@ -192,13 +192,13 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 func (r *reader) readPath(env *expr.Env, tx *txn.Txn, view txn.Frozen, selected []selection, yield func() error) error {
 	i := len(selected) - 1
 	path := &r.paths[i]
-	visit := func(f found) error {
+	visit := func(key []byte, stored kv.Value) error {
 		if i > 0 {
-			if seen, err := r.reached(env.Ctx, tx, selected[:i], f); err != nil || seen {
+			if seen, err := r.reached(env.Ctx, tx, selected[:i], key, stored); err != nil || seen {
 				return err
 			}
 		}
-		return r.emit(env, tx, path, f, yield)
+		return r.emit(env, tx, path, key, stored, yield)
 	}
 	if q := selected[i].query; q != nil {
 		return r.search(env, tx, view, path, q, visit)
@@ -210,11 +210,8 @@ func (r *reader) readPath(env *expr.Env, tx *txn.Txn, view txn.Frozen, selected 
 	return w.run(selected[i].spans, visit)
 }
 
-// found is a row or, from a covering index, its entry.
-type found struct {
-	key   []byte
-	value kv.Value
-}
+// visitor is shown a row or, from a covering index, its entry. The two are not one struct, which Go would copy through memory at each call.
+type visitor func(key []byte, stored kv.Value) error
 
 // readPoint is the way that most statements take, so it allocates little but the key.
 func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield func() error) error {
@@ -243,37 +240,38 @@ func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield f
 	if err != nil || !stored.Exists() {
 		return err
 	}
-	return r.emit(env, tx, path, found{key, stored}, yield)
+	return r.emit(env, tx, path, key, stored, yield)
 }
 
 // reached reports whether a row is in the selections of the first paths. Working that out
 // from the row takes no memory, as a set of the keys yielded so far would.
-func (r *reader) reached(ctx *sql.Context, tx *txn.Txn, selected []selection, f found) (reached bool, err error) {
+func (r *reader) reached(ctx *sql.Context, tx *txn.Txn, selected []selection, key []byte, stored kv.Value) (reached bool, err error) {
 	var indexed value.Row
 	for i := 0; i < len(selected) && !reached && err == nil; i++ {
 		ix := r.paths[i].index
 		if ix.isPrimary() {
-			reached = ix.holds(selected[i].spans, f.key)
+			reached = ix.holds(selected[i].spans, key)
 			continue
 		}
 		if indexed == nil {
-			indexed, err = ix.table.decodeIndexed(ctx, f.value, tx)
+			indexed, err = ix.table.decodeIndexed(ctx, stored, tx)
 		}
 		if err == nil {
-			reached, err = ix.kind.reaches(ctx, selected[i], indexed, f.key)
+			reached, err = ix.kind.reaches(ctx, selected[i], indexed, key)
 		}
 	}
 	return reached, err
 }
 
 // emit writes the scan's columns to env, and yields if they pass the sieve.
-func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yield func() error) (err error) {
+func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, key []byte, stored kv.Value, yield func() error) (err error) {
 	columns := env.Columns[r.first:]
 	var fields value.Fields
 	if path.covers {
-		err = path.index.decodeEntry(env.Ctx, r.decoder, columns, f.key, f.value)
+		err = path.index.decodeEntry(env.Ctx, r.decoder, columns, key, stored)
 	} else {
-		fields = value.FieldsOf(f.value, tx)
+		fields.Data, fields.Refs = stored.Split()
+		fields.Blobs = tx
 		err = r.decoder.Begin(columns, &fields)
 	}
 	if err != nil {
@@ -288,7 +286,7 @@ func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yie
 		return row.Failed(env.Ctx, err)
 	}
 	if r.derives {
-		if err := r.derive(env, tx, path, f); err != nil {
+		if err := r.derive(env, tx, path, key, stored); err != nil {
 			return err
 		}
 	}
@@ -301,9 +299,9 @@ func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yie
 }
 
 // derive completes the columns that are not just as they are stored.
-func (r *reader) derive(env *expr.Env, tx *txn.Txn, path *accessPath, f found) (err error) {
+func (r *reader) derive(env *expr.Env, tx *txn.Txn, path *accessPath, key []byte, stored kv.Value) (err error) {
 	if r.virtual != nil {
-		if err := r.computeVirtual(env, tx, f.value); err != nil {
+		if err := r.computeVirtual(env, tx, stored); err != nil {
 			return err
 		}
 	}
@@ -317,11 +315,11 @@ func (r *reader) derive(env *expr.Env, tx *txn.Txn, path *accessPath, f found) (
 	case r.scan.RowKey == 0:
 		return nil
 	case path.covers:
-		f.key, err = path.index.rowKey(f.key, f.value)
+		key, err = path.index.rowKey(key, stored)
 	case !path.point: // the key may be part of a page, which a buffered row must not pin
-		f.key = slices.Clone(f.key)
+		key = slices.Clone(key)
 	}
-	env.Columns[r.scan.RowKey] = value.Bytes(f.key)
+	env.Columns[r.scan.RowKey] = value.Bytes(key)
 	return err
 }
 

@@ -30,7 +30,7 @@ type search struct {
 }
 
 // search visits the rows that match a query, the most relevant first, or their entries if those are all that the path needs.
-func (r *reader) search(env *expr.Env, tx *txn.Txn, view txn.Frozen, path *accessPath, q *fulltext.Query, visit func(found) error) error {
+func (r *reader) search(env *expr.Env, tx *txn.Txn, view txn.Frozen, path *accessPath, q *fulltext.Query, visit visitor) error {
 	s := search{corpus: corpus{path.index.kind.(fullText), r.table.db}, path: path, env: env, tx: tx, view: view, memory: gathering{ctx: env.Ctx}, stalls: tx.Stalls()}
 	if r.access.Wait != txn.SkipLocked { // which is to skip rows, and lock no more than it takes
 		s.access = r.scan.Access
@@ -40,12 +40,12 @@ func (r *reader) search(env *expr.Env, tx *txn.Txn, view txn.Frozen, path *acces
 		return err
 	}
 	if path.needsRows {
-		return s.eachRow(matches, r.access, firstPrefetchRows(r.scan), func(_ *posting, row found) error { return visit(row) })
+		return s.eachRow(matches, r.access, firstPrefetchRows(r.scan), func(_ *posting, key []byte, stored kv.Value) error { return visit(key, stored) })
 	}
 	var buf []byte
 	for _, p := range matches {
 		buf = codec.AppendBytes(buf[:0], p.locator) // as the entry of a unique index has it
-		if err := cmp.Or(s.memory.add(0), visit(found{s.prefix, kv.NewValue(buf)})); err != nil {
+		if err := cmp.Or(s.memory.add(0), visit(s.prefix, kv.NewValue(buf))); err != nil {
 			return err
 		}
 	}
@@ -107,8 +107,8 @@ func (s *search) matches(q *fulltext.Query) (matches []posting, err error) {
 			return nil, err
 		}
 	}
-	err = s.eachRow(doubtful, txn.Access{}, maxPrefetchRows, func(p *posting, row found) error {
-		r, err := s.table.decodeIndexed(s.env.Ctx, row.value, s.tx)
+	err = s.eachRow(doubtful, txn.Access{}, maxPrefetchRows, func(p *posting, _ []byte, stored kv.Value) error {
+		r, err := s.table.decodeIndexed(s.env.Ctx, stored, s.tx)
 		if err == nil {
 			err = s.read(s.env.Ctx, e, r)
 		}
@@ -155,7 +155,7 @@ func takeFirst(lists [][]posting, counts []uint32) (locator []byte) {
 }
 
 // eachRow reads the rows of some postings. Whenever it has waited for the store, it prefetches a window of those to come.
-func (s *search) eachRow(list []posting, access txn.Access, window int, visit func(*posting, found) error) error {
+func (s *search) eachRow(list []posting, access txn.Access, window int, visit func(*posting, []byte, kv.Value) error) error {
 	rowKey := func(p posting) []byte { return slices.Concat(s.table.primary.prefix, p.locator) }
 	fetched := 0
 	for i := range list {
@@ -172,7 +172,7 @@ func (s *search) eachRow(list []posting, access txn.Access, window int, visit fu
 		key := rowKey(list[i])
 		value, err := s.view.Get(s.env.Ctx, key, access)
 		if err == nil && value.Exists() { // which it does not if it was skipped as locked
-			err = visit(&list[i], found{key, value})
+			err = visit(&list[i], key, value)
 		}
 		if err = cmp.Or(err, s.memory.add(0)); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/value"
@@ -71,8 +72,8 @@ func (r *reader) candidates(env *expr.Env, tx *txn.Txn, spans []indexSpan) (all 
 	w := indexWalk{accessPath: path, ctx: ctx, tx: tx, view: tx.Freeze(), access: r.access, window: maxPrefetchRows}
 	w.access.OnlyGaps = true
 	var unheld int64
-	err = w.run(spans, func(f found) error {
-		values, err := r.table.layout.decodeIndexed(ctx, f.value, tx)
+	err = w.run(spans, func(rowKey []byte, stored kv.Value) error {
+		values, err := r.table.layout.decodeIndexed(ctx, stored, tx)
 		if err != nil {
 			return err
 		}
@@ -80,8 +81,8 @@ func (r *reader) candidates(env *expr.Env, tx *txn.Txn, spans []indexSpan) (all 
 		if err != nil || !slices.ContainsFunc(filters, func(f keyFilter) bool { return f.passes(key) }) {
 			return err
 		}
-		all = append(all, candidate{key, bytes.Clone(f.key)})
-		unheld += int64(cap(key) + len(f.key) + overheadBytes)
+		all = append(all, candidate{key, bytes.Clone(rowKey)})
+		unheld += int64(cap(key) + len(rowKey) + overheadBytes)
 		if unheld >= heldAtOnce {
 			if err = session(ctx).Hold(ctx, unheld); err == nil {
 				held, unheld = held+unheld, 0
@@ -120,7 +121,7 @@ func (r *reader) readSorted(env *expr.Env, tx *txn.Txn, spans []indexSpan, yield
 		// If it has moved, another transaction had it locked during this read.
 		key, err := sortKeyOf(ctx, parts, values)
 		if err == nil && bytes.Equal(key, c.sortKey) {
-			err = r.emit(env, tx, path, found{c.rowKey, stored}, yield)
+			err = r.emit(env, tx, path, c.rowKey, stored, yield)
 		}
 		if err != nil {
 			return err

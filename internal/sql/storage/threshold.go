@@ -46,7 +46,7 @@ func (r *reader) readGuarded(env *expr.Env, tx *txn.Txn, key []byte, yield func(
 			return low == high && lowErr == nil && highErr == nil
 		})
 	}
-	return r.emit(env, tx, &r.paths[0], found{key, value}, yield)
+	return r.emit(env, tx, &r.paths[0], key, value, yield)
 }
 
 // TakesFrom implements plan.Writer.

@@ -38,7 +38,7 @@ type indexWalk struct {
 }
 
 // run visits the rows, or the entries if those are all that the path needs.
-func (w *indexWalk) run(spans []indexSpan, visit func(found) error) error {
+func (w *indexWalk) run(spans []indexSpan, visit visitor) error {
 	if w.Descending {
 		spans = slices.Clone(spans)
 		slices.Reverse(spans)
@@ -52,7 +52,7 @@ func (w *indexWalk) run(spans []indexSpan, visit func(found) error) error {
 	return nil
 }
 
-func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
+func (w *indexWalk) readSpan(s *indexSpan, visit visitor) error {
 	if err := w.readAhead(nil); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 		if err != nil || !value.Exists() {
 			return err
 		}
-		return w.step(found{s.Start, value}, visit)
+		return w.step(s.Start, value, visit)
 	}
 	if len(w.Ranges) == 1 && w.Ranges[0].Skip > 0 {
 		return w.readSkipping(s, visit)
@@ -80,7 +80,7 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 	}
 	defer it.Close()
 	for it.Next() {
-		if err := w.step(found{it.Key(), it.Value()}, visit); err != nil {
+		if err := w.step(it.Key(), it.Value(), visit); err != nil {
 			return err
 		}
 	}
@@ -89,7 +89,7 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 
 // readSkipping finds each value of the parts that a range skips, and reads the range under that.
 // Its seeks leave no gap between groups unread, so a new group conflicts with it as any phantom does.
-func (w *indexWalk) readSkipping(s *indexSpan, visit func(found) error) error {
+func (w *indexWalk) readSkipping(s *indexSpan, visit visitor) error {
 	path, within := *w.accessPath, *w
 	path.Ranges, within.accessPath = nil, &path
 	for rest := s.Span; !rest.Empty(); {
@@ -130,7 +130,7 @@ func (ix *index) firstParts(key []byte, n int) (beginning []byte, parts [][]byte
 }
 
 // readLoosely visits the first wanted entry for each value of the index's first parts, and perhaps the last. It seeks past the others.
-func (w *indexWalk) readLoosely(s *indexSpan, visit func(found) error) error {
+func (w *indexWalk) readLoosely(s *indexSpan, visit visitor) error {
 	for rest := s.Span; !rest.Empty(); {
 		first, err := w.visitFirst(rest, w.direction(), visit)
 		if err != nil || first == nil {
@@ -155,18 +155,18 @@ func (w *indexWalk) readLoosely(s *indexSpan, visit func(found) error) error {
 }
 
 // visitFirst visits the first wanted entry of a span, and returns its key, or nil if there is none.
-func (w *indexWalk) visitFirst(span kv.Span, dir kv.Direction, visit func(found) error) (first []byte, err error) {
+func (w *indexWalk) visitFirst(span kv.Span, dir kv.Direction, visit visitor) (first []byte, err error) {
 	err = each(w.view.Scan(w.ctx, span, dir, w.access), func(key []byte, value kv.Value) error {
 		if !w.index.wants(&w.rest[0], key) {
 			return expr.Proceed(w.ctx)
 		}
 		first = bytes.Clone(key)
-		return cmp.Or(w.step(found{key, value}, visit), errStop)
+		return cmp.Or(w.step(key, value, visit), errStop)
 	})
 	return first, err
 }
 
-func (w *indexWalk) step(f found, visit func(found) error) (err error) {
+func (w *indexWalk) step(key []byte, stored kv.Value, visit visitor) (err error) {
 	const stepsBetweenChecks = 64
 	w.steps++
 	if w.steps%stepsBetweenChecks == 0 {
@@ -174,46 +174,46 @@ func (w *indexWalk) step(f found, visit func(found) error) (err error) {
 			return err
 		}
 	}
-	if !w.index.wants(&w.rest[0], f.key) {
+	if !w.index.wants(&w.rest[0], key) {
 		return nil
 	}
 	if w.quorum != nil {
-		if met, err := w.quorum.isMetBy(w.index, f); err != nil || !met {
+		if met, err := w.quorum.isMetBy(w.index, key, stored); err != nil || !met {
 			return err
 		}
 	}
 	if w.rest[0].aside && w.access.Mode != txn.Plain && !w.access.OnlyGaps {
-		f.key = bytes.Clone(f.key)
-		if f.value, err = w.view.Get(w.ctx, f.key, w.access); err != nil || !f.value.Exists() {
+		key = bytes.Clone(key)
+		if stored, err = w.view.Get(w.ctx, key, w.access); err != nil || !stored.Exists() {
 			return err
 		}
 	}
 	if w.needsRows {
-		f, err = w.follow(f)
-		if err != nil || !f.value.Exists() { // which it does not if it was skipped as locked
+		key, stored, err = w.follow(key, stored)
+		if err != nil || !stored.Exists() { // which it does not if it was skipped as locked
 			return err
 		}
 	}
 	before := w.tx.Stalls()
-	err = visit(f)
+	err = visit(key, stored)
 	w.stalls += w.tx.Stalls() - before // those are not the walk's own
 	return err
 }
 
-func (w *indexWalk) follow(entry found) (found, error) {
-	key, err := w.index.rowKey(entry.key, entry.value)
+func (w *indexWalk) follow(entryKey []byte, entry kv.Value) (key []byte, _ kv.Value, err error) {
+	key, err = w.index.rowKey(entryKey, entry)
 	if err == nil {
-		err = w.readAhead(entry.key)
+		err = w.readAhead(entryKey)
 	}
 	if err != nil {
-		return found{}, err
+		return nil, nil, err
 	}
 	if w.access.OnlyGaps {
 		value, err := w.tx.Peek(w.ctx, key)
-		return found{key, value}, err
+		return key, value, err
 	}
 	value, err := w.view.Get(w.ctx, key, w.access)
-	return found{key, value}, err
+	return key, value, err
 }
 
 // readAhead is called before each span, and before the row of each entry, with that entry's key.
@@ -239,12 +239,12 @@ func (w *indexWalk) readAhead(from []byte) error {
 
 // eachMatch visits the rows whose first parts in the index equal some values, which are given
 // as they are stored. A NULL equals nothing. It returns visit's error, unless that is errStop.
-func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(rowKey []byte, stored kv.Value) error) error {
-	err := ix.eachCandidate(ctx, tx, values, access, func(row found) error {
-		if equal, err := ix.hasValues(ctx, tx, row.value, values); err != nil || !equal {
+func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit visitor) error {
+	err := ix.eachCandidate(ctx, tx, values, access, func(key []byte, stored kv.Value) error {
+		if equal, err := ix.hasValues(ctx, tx, stored, values); err != nil || !equal {
 			return err
 		}
-		return visit(row.key, row.value)
+		return visit(key, stored)
 	})
 	if err == errStop {
 		return nil
@@ -253,7 +253,7 @@ func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access t
 }
 
 // eachCandidate visits the rows whose keys do not rule out such a match.
-func (ix *index) eachCandidate(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(found) error) error {
+func (ix *index) eachCandidate(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit visitor) error {
 	f := make(keyFilter, len(values))
 	for i, v := range values {
 		ranges, err := ix.keyParts[i].equalTo(ctx, nil, v, 1)
