@@ -50,3 +50,36 @@ func TestAShortDecimalIsReadAsAnyOther(t *testing.T) {
 		t.Errorf("%d are short", short)
 	}
 }
+
+func TestFindPassesOverWhatReadReads(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var data []byte
+		for _, id := range rapid.SliceOfN(rapid.SampledFrom([]ID{0, 1, 2, 31, 32, 63, 64}), 1, 8).Draw(t, "ids") {
+			switch rapid.IntRange(0, 2).Draw(t, "wire") {
+			case 0:
+				data = AppendNull(data, id)
+			case 1:
+				data = AppendNumber(data, id, -1<<rapid.IntRange(0, 63).Draw(t, "bits"))
+			default:
+				data = AppendBytes(data, id, make([]byte, rapid.SampledFrom([]int{0, 1, 7, 127, 128}).Draw(t, "length")))
+			}
+		}
+		data = data[:len(data)-rapid.IntRange(0, min(2, len(data)-1)).Draw(t, "cut")]
+		unwanted := ^(uint64(1) << rapid.SampledFrom([]int{0, 2, 32, 40}).Draw(t, "wanted"))
+		var want Field
+		wantEnd := 0
+		for wantEnd < len(data) {
+			f, size := Read(data[wantEnd:])
+			want, wantEnd = f, wantEnd+size
+			if size == 0 {
+				wantEnd = 0
+			}
+			if size == 0 || unwanted>>f.ID()&1 == 0 {
+				break
+			}
+		}
+		if got, end := Find(data, 0, unwanted); end != wantEnd || end != 0 && got != want {
+			t.Fatalf("got %v up to %d, want %v up to %d", got, end, want, wantEnd)
+		}
+	})
+}
