@@ -159,8 +159,8 @@ func (s *Shares) beginRound(length time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.openUntil = now + openFor
-	s.callNextLocked(now, now+length)
-	if s.queue.waiting > 0 {
+	called := s.callNextLocked(now, now+length)
+	if s.queue.waiting > 0 || called && s.overload.turnedAway.Len() > 0 {
 		s.wakeDispatcher()
 	}
 }
@@ -172,16 +172,20 @@ func (s *Shares) wakeDispatcher() {
 	}
 }
 
-func (s *Shares) callNextLocked(now, roundEnds time.Duration) {
+func (s *Shares) callNextLocked(now, roundEnds time.Duration) (called bool) {
+	if s.queue.waiting == 0 && now < roundEnds {
+		s.overload.recall(&s.queue)
+	}
 	w := s.queue.next()
 	if w == nil {
-		return
+		return false
 	}
 	waited := max(now-w.arrived, 0)
 	s.stats.Waited += waited
 	s.slow = s.slow || waited > saturatedAfter
 	w.seat.roundEnds = roundEnds
 	w.called <- nil
+	return true
 }
 
 // review takes the work done so far, and the time that all processors together have had since the last review.

@@ -372,3 +372,20 @@ func TestACrowdThatWaitedForItsDatabaseDoesNotSilenceTheNode(t *testing.T) {
 		})
 	}
 }
+
+// Every 100 ms, as when the store answers, 120 clients come at once.
+func TestAnOverloadedNodeDoesNotIdleBetweenBursts(t *testing.T) {
+	simulate(t, func(n *node) {
+		flood := n.traffic("d", 100, ms)
+		for i := range 200 {
+			if i == 150 {
+				flood.after(0)
+			}
+			flood.loop(120, 1)
+			time.Sleep(100 * ms)
+		}
+		if o := flood.after(0); len(o.waits) < 4750 || o.p99() > 250*ms || o.refused == 0 {
+			n.Errorf("%d done, with a p99 of %v, and %d refused", len(o.waits), o.p99(), o.refused)
+		}
+	})
+}

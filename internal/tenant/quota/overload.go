@@ -24,6 +24,9 @@ const (
 	patience = time.Second
 	// keptWait is the time in which a new lane must drain, while the node is shedding.
 	keptWait = 50 * time.Millisecond
+	// For recallWithin after it was turned away, a transaction is taken back if the queue runs dry. Clients come in
+	// bursts, as their commits become durable together, and the processors would otherwise idle between those.
+	recallWithin = 150 * time.Millisecond
 	// relief is how long, by the wall, none must be turned away for the shedding to end.
 	relief = time.Second
 	// smallPool is the most sessions that a tenant can have and never be refused. They are their own limit on its backlog.
@@ -32,7 +35,7 @@ const (
 	// a small transaction, so without a pace a flood would leave time for little else.
 	refusalEvery = 1500 * time.Microsecond
 	// Once none has been turned away for ebbAfter, the flood is ebbing. There is then time to tell the rest sooner.
-	ebbAfter, ebbRefusalEvery = 100 * time.Millisecond, 200 * time.Microsecond
+	ebbAfter, ebbRefusalEvery = 400 * time.Millisecond, 200 * time.Microsecond
 	// maxWait is when one that was turned away is refused whatever the pace, unless clients are seen to give up sooner.
 	maxWait = 10 * time.Second
 )
@@ -43,7 +46,7 @@ var newLanes = [...]lane{newShort, newLong}
 type overload struct {
 	work           time.Duration // at the last review
 	shedding       bool
-	turnedAway     ticket.Queue[*entrant] // by arrival; they wait only to be refused
+	turnedAway     ticket.Queue[*entrant] // by arrival; they wait to be refused
 	lastTurnedAway time.Duration
 
 	// These are of the moment since which the queue has stood. length is zero if it has not.
@@ -131,7 +134,17 @@ func (o *overload) turnsAway(q *queue, w *entrant, now time.Duration) bool {
 
 func (o *overload) turnAway(w *entrant, now time.Duration) {
 	w.in, o.lastTurnedAway = &o.turnedAway, now
-	w.in.Join(ticket.Ticket{}, w)
+	w.in.Join(ticket.Aged(now-w.arrived), w)
+}
+
+// pastRecall returns how many were turned away too long ago to be taken back.
+func (o *overload) pastRecall() int { return o.turnedAway.Ahead(ticket.Aged(recallWithin)) }
+
+// recall puts back in the queue, which is empty, the first of those that have lately been turned away.
+func (o *overload) recall(q *queue) {
+	if i := o.pastRecall(); i < o.turnedAway.Len() {
+		q.add(o.turnedAway.Take(i))
+	}
 }
 
 // trim turns away the excess that had queued before the shedding began. It empties no lane, so the order of tenants stays as it is.
@@ -148,10 +161,11 @@ func (o *overload) trim(q *queue, now time.Duration) {
 
 // refusalsIn returns how many refusals the pace allows, in so much of all processors' time.
 func (o *overload) refusalsIn(elapsed, now time.Duration) int {
+	every := refusalEvery
 	if now-o.lastTurnedAway >= ebbAfter {
-		return int(elapsed / ebbRefusalEvery)
+		every = ebbRefusalEvery
 	}
-	return int(elapsed / refusalEvery)
+	return min(int(elapsed/every), o.pastRecall())
 }
 
 // refuse tells those who have been turned away: so many, and all that are past the deadline.
