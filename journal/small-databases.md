@@ -12,7 +12,8 @@ The page below is `USE` and twelve lookups by index, one in each of twelve table
 | fetched whole after the open | 0.60, 0.65, 0.70, 0.70 |
 | and the root read beside the claim | 0.53, 0.67, 0.71, 0.73 |
 
-What remains is four trips in a row: the listing, the manifest, the claim with the root, and the leaves. A database that has been idle for some minutes has a hint, which saves one more.
+The last two rows do not differ by more than their noise, and tests were running during the last. On a store fixed at 100 ms the page takes 0.52 s, against 2.8.
+That is five trips in a row, as many as the first statement alone took before. Only the open can shorten it further.
 
 Reading whole packs, as first proposed, would save no trip: only the root says which packs hold the leaves. It would also fetch their dead pages.
 The limit is about a megabyte as stored, which a request brings in 11 ms at 90 MB/s. No other limit was tried.

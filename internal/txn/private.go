@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -60,6 +61,9 @@ func (p *Private) Writes(since Changes) []kv.Write {
 func (t *Txn) putPrivate(ctx context.Context, w kv.Write) error {
 	if err := (kv.Write{Key: w.Key}).Check(); err != nil {
 		return err
+	}
+	if t.shadow != nil { // which has keys under its own, so a deletion must leave a mark
+		return cmp.Or(t.writes.put(write{Write: w}), t.afford(ctx))
 	}
 	t.writes.replace(w)
 	t.private.Add(Changes{Keys: [][]byte{w.Key}}, t.writes.entries())

@@ -18,8 +18,7 @@ func (t *Txn) Get(ctx context.Context, key []byte, access Access) (kv.Value, err
 // getOver is Get with the given writes laid over the snapshot.
 func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
 	if t.private != nil {
-		value, _ := writes.get(key)
-		return value, nil
+		return t.shadow.getUnder(ctx, writes, key)
 	}
 	t.noteLaggingKey(key, access.Unused)
 	if t.opts.ReadOnly {
@@ -194,7 +193,9 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 // Peek is Get without a lock and without validation, so nothing that is written may depend
 // on its answer alone. As after Get, a reply waits until that answer is durable.
 func (t *Txn) Peek(ctx context.Context, key []byte) (kv.Value, error) {
-	if value, ok := t.writes.get(key); ok || t.private != nil {
+	if t.private != nil {
+		return t.shadow.getUnder(ctx, &t.writes, key)
+	} else if value, ok := t.writes.get(key); ok {
 		return value, t.fixIncrement(t.reads.point(key))
 	}
 	t.noteLaggingKey(key, 0)
@@ -295,7 +296,7 @@ func (t *Txn) onSnapshot(ctx context.Context, read func(context.Context) error) 
 	if err := t.start(ctx); err != nil {
 		return t.report(err)
 	}
-	w := t.watch(ctx)
+	w := t.watch(ctx).forKeys()
 	defer w.close()
 	err := read(w.observed)
 	if err != nil && t.replaceExpired(err, t.snap) {

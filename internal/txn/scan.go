@@ -37,7 +37,7 @@ func (f *Frozen) Get(ctx context.Context, key []byte, access Access) (kv.Value, 
 // Scan is like Txn.Scan.
 func (f *Frozen) Scan(ctx context.Context, span kv.Span, dir kv.Direction, access Access) kv.Iterator {
 	if f.t.private != nil {
-		return f.writes.scan(span.Clone(), dir)
+		return f.t.shadow.scanUnder(ctx, &f.writes, span.Clone(), dir)
 	}
 	return &scan{
 		t: f.t, ctx: ctx, dir: dir, access: access, attempt: f.attempt,
@@ -313,7 +313,7 @@ func (s *scan) openSource() error {
 	if t.opts.ReadOnly {
 		t.keepRead(s.rest.Start, func() kv.Span { return s.rest })
 	}
-	snap, w := t.snap, t.watch(s.ctx)
+	snap, w := t.snap, t.watch(s.ctx).forKeys()
 	s.snap, s.watch, s.trusted = snap, w, s.rest
 	s.invisible.After, s.invisible.UpTo = t.m.source.Visible(), t.mayMeet
 	if s.writes.empty() {

@@ -30,7 +30,8 @@ type watch struct {
 
 	// Guarded by mu.
 	stalls  int
-	yielded bool // whether the lock table was told of this stall
+	misses  MissObserver // nil unless the call reads keys, and has not waited yet
+	yielded bool         // whether the lock table was told of this stall
 	timer   *time.Timer
 }
 
@@ -40,6 +41,16 @@ func (t *Txn) Stalls() int64 { return t.stalls.Load() }
 func (t *Txn) watch(ctx context.Context) *watch {
 	w := &watch{lazyContext: lazyContext{Context: ctx}, t: t}
 	w.observed = base.WithStallObserver(w, w)
+	return w
+}
+
+// A MissObserver hears once of each Get, Prefetch or Scan that waits for the store. The transaction's
+// goroutine is inside that call meanwhile, so the observer may use whatever is that goroutine's.
+type MissObserver interface{ Missed() }
+
+// forKeys says that the call reads keys, and not a large value.
+func (w *watch) forKeys() *watch {
+	w.misses = w.t.opts.Misses
 	return w
 }
 
@@ -78,6 +89,10 @@ func (w *watch) StallBegan() {
 		return
 	}
 	w.t.stalls.Add(1)
+	if w.misses != nil {
+		w.misses.Missed()
+		w.misses = nil
+	}
 	w.yielded = w.t.scheduler.Stall(w.upload)
 	if observer := w.t.opts.Stalls; observer != nil {
 		observer.StallBegan()

@@ -151,6 +151,8 @@ type Options struct {
 	StoreTimeout time.Duration
 	// Stalls, if it is not nil, hears when the transaction waits for the store.
 	Stalls base.StallObserver
+	// Misses, if it is not nil, hears when a read of keys begins to wait for the store.
+	Misses MissObserver
 	// Failures, if it is not nil, hears of each read of a page or a blob that fails.
 	Failures FailureObserver
 	// Skips, if it is not nil, lets a replay skip what its first run did.
@@ -230,6 +232,7 @@ type Txn struct {
 	claims    claims
 	uploads   []*upload
 	private   *Changes // nil unless it is on a Private, and so has no Manager
+	shadow    *Shadow  // nil unless it is a private one that reads through a Shadow
 
 	// These stand in for the read set, if it is read-only: see keepRead.
 	keepsReads bool

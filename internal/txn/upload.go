@@ -86,6 +86,9 @@ func (t *Txn) ReadBlob(ctx context.Context, ref base.BlobRef) ([]byte, error) {
 // BlobReader returns a reader that any goroutine may call. It works after the
 // transaction has ended too, until the blob is collected.
 func (t *Txn) BlobReader(ref base.BlobRef) base.ChunkReader {
+	if t.shadow != nil {
+		return func(context.Context, base.Chunks) ([]byte, error) { return nil, errShadowBlob }
+	}
 	own := t.uploadOf(ref)
 	return func(ctx context.Context, chunks base.Chunks) ([]byte, error) {
 		if own != nil {

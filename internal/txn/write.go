@@ -57,7 +57,9 @@ func (t *Txn) Delete(ctx context.Context, key []byte) error { return t.Put(ctx, 
 
 // Clear removes every key in span, at a cost that does not depend on how many there are.
 func (t *Txn) Clear(ctx context.Context, span kv.Span) error {
-	if t.private != nil {
+	if t.shadow != nil {
+		return t.writes.clear(span.Clone())
+	} else if t.private != nil {
 		t.clearPrivate(span)
 		return nil
 	}

@@ -60,12 +60,7 @@ func (c *Cache) join(key Key, priority objstore.Priority) (l *load, first bool) 
 
 func (c *Cache) run(ctx context.Context, l *load, key Key, class Class, src Source) {
 	defer func() { // deferred, so that a panic in src does not strand the others
-		c.mu.Lock()
-		if c.loads[key] == l {
-			delete(c.loads, key)
-		}
-		c.mu.Unlock()
-		close(l.done)
+		c.finish(key, l)
 		if l.endStall != nil {
 			l.endStall() // last, since it may wait
 		}
@@ -128,4 +123,27 @@ func (l *load) wait(ctx context.Context) error {
 			defer base.Stall(ctx)()
 		}
 	}
+}
+
+// Announce says that the caller is about to fetch an entry by other means than Get, such as with its neighbours. Callers of
+// Get then wait until end is called, and look again. It returns nil if the entry is cached by now, or is being loaded.
+func (c *Cache) Announce(key Key, priority objstore.Priority) (end func()) {
+	l, first := c.join(key, priority)
+	if !first {
+		return nil
+	} else if c.Contains(key) {
+		c.finish(key, l)
+		return nil
+	}
+	close(l.fetching)
+	return func() { c.finish(key, l) }
+}
+
+func (c *Cache) finish(key Key, l *load) {
+	c.mu.Lock()
+	if c.loads[key] == l {
+		delete(c.loads, key)
+	}
+	c.mu.Unlock()
+	close(l.done)
 }

@@ -106,6 +106,9 @@ func (r *Reader) ReadEach(ctx context.Context, ptrs []Pointer, use Use) ([]Resul
 		return pages, nil
 	}
 	if len(cold) > 0 {
+		if isCachedOnly(ctx) {
+			return pages, ErrNotCached
+		}
 		defer base.Stall(ctx)()
 	}
 	group, ctx := contain.WithContext(ctx)
@@ -180,13 +183,39 @@ func (r *Reader) get(ctx context.Context, w want, use Use, raced bool) (err erro
 
 // fetchOrSplit reads an extent. If some of it is corrupt, it reads each page alone to find out which.
 func (r *Reader) fetchOrSplit(ctx context.Context, e extent, use Use) error {
-	err := r.fetch(ctx, e, use)
-	if !base.IsCorruption(err) {
+	own, others, err := r.fetchUnlessLoading(ctx, e, use)
+	if err == nil {
+		return r.getEach(ctx, others, use)
+	} else if !base.IsCorruption(err) {
 		return err
 	}
-	if len(e) == 1 || errors.Is(err, objstore.ErrNotFound) {
-		r.store.corrupt.remember(e[0].Pointer, err)
+	if len(own) == 1 || errors.Is(err, objstore.ErrNotFound) {
+		r.store.corrupt.remember(own[0].Pointer, err)
 	}
+	return r.getEach(ctx, e, use)
+}
+
+// fetchUnlessLoading fetches an extent. A query leaves out the pages that others are loading, and has them wait for the rest.
+// Otherwise a statement and its shadow, which want the same pages at the same time, would each send a request.
+func (r *Reader) fetchUnlessLoading(ctx context.Context, e extent, use Use) (own, others extent, _ error) {
+	if use != ForQuery {
+		return e, nil, r.fetch(ctx, e, use)
+	}
+	for _, w := range e {
+		if end := r.store.cache.Announce(r.store.key(w.Pointer), objstore.PriorityOf(ctx)); end != nil {
+			defer end()
+			own = append(own, w)
+		} else {
+			others = append(others, w)
+		}
+	}
+	if len(own) == 0 {
+		return nil, others, nil
+	}
+	return own, others, r.fetch(ctx, own, use)
+}
+
+func (r *Reader) getEach(ctx context.Context, e extent, use Use) error {
 	group, ctx := contain.WithContext(ctx)
 	for _, w := range e {
 		group.Go(func() error { return r.get(ctx, w, use, false) })

@@ -107,6 +107,9 @@ func (s *Store) Read(ctx context.Context, ptr Pointer) (page.Page, error) {
 }
 
 func (s *Store) get(ctx context.Context, ptr Pointer, class cache.Class, workers Gate, raced bool) (page.Page, error) {
+	if isCachedOnly(ctx) && !s.Contains(ptr) {
+		return nil, ErrNotCached
+	}
 	return s.cache.Get(ctx, s.key(ptr), class, cache.Source{
 		Fetch: func(ctx context.Context) ([]byte, error) { return s.fetch(ctx, ptr, raced) },
 		Decode: func(block []byte) ([]byte, error) {

@@ -155,6 +155,17 @@ func IsPlainWrite(st *plan.Statement) bool {
 	return scans == 0 && write.Input == nil && write.Kind != plan.Truncate
 }
 
+// IsLookup reports whether all that an optimised statement reads is one row, which it finds by a unique key.
+func IsLookup(st *plan.Statement) bool {
+	scans, single := 0, true
+	plan.Walk(st.Root, func(n plan.Node) {
+		if scan, ok := n.(*plan.Scan); ok {
+			scans, single = scans+1, single && yieldsOneRow(scan)
+		}
+	})
+	return scans == 1 && single
+}
+
 // UsesKey reports whether every table that an optimised write changes is read through ranges of an index.
 func UsesKey(st *plan.Statement) bool {
 	uses := true

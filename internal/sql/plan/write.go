@@ -34,6 +34,8 @@ type Write struct {
 	Input   Node // nil for VALUES, LOAD DATA and TRUNCATE
 	Targets []*Target
 	Ignore  bool
+	// InShadow says that a row which fails is passed over, whatever the error: see package runahead.
+	InShadow bool
 	// Limit is that of a DELETE whose cascades may delete rows that its input, which has no sort, has yet to yield. Those rows
 	// do not count towards it, so the Write does the counting, and in the input the node is Advisory.
 	Limit *Limit

@@ -35,6 +35,12 @@ func NewCache(catalog *tenant.Catalog, bytes int64) *Cache {
 	return &Cache{Statements: parse.NewCache(bytes), catalog: catalog, plans: memo.New[planKey, []*Query](bytes)}
 }
 
+// Private returns an empty cache of plans for one user of a shadow database. It shares only the trees, which never change.
+func (c *Cache) Private() *Cache {
+	const bytes = 4 << 20 // so that each of its parts has room for a large plan
+	return &Cache{Statements: c.Statements, catalog: c.catalog, plans: memo.New[planKey, []*Query](bytes)}
+}
+
 // planKey is all that a plan depends on, but for its parameters and the schema.
 type planKey struct {
 	text      string
@@ -71,7 +77,7 @@ func (c *Cache) add(key planKey, q, replaced *Query, bytes int64) {
 	})
 	variants = slices.Insert(variants[:min(len(variants), maxVariants-1)], 0, q)
 	c.plans.Put(key, variants, bytes*int64(len(variants)))
-	if q.database != nil {
+	if q.database != nil && q.database.Manager() != nil {
 		c.watch(q.database)
 	}
 }

@@ -30,6 +30,11 @@ type StoredFunction struct {
 	Invoker plan.Definer // that view's definer, or the zero Definer
 }
 
+// RunsAsDefiner reports whether a routine has its definer's privileges. It is false for text that says neither, which an earlier release stored.
+func RunsAsDefiner(stored *catalog.Routine, spec *sqlparser.ProcedureSpec) bool {
+	return stored.Definer != (catalog.Account{}) && parse.CharacteristicsOf(spec.Characteristics).AsDefiner()
+}
+
 // CallsFunctions reports whether the plan calls any stored function.
 func (q *Query) CallsFunctions() bool { return q.routineBytes > 0 }
 

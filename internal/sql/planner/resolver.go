@@ -92,7 +92,9 @@ func (c *resolver) pastRelation(ctx *sql.Context, d *storage.Database, name bind
 
 // systemTable returns a table of information_schema or mysql, or the one that a SHOW reads.
 func (c *resolver) systemTable(ctx *sql.Context, name bind.Name) (found bind.Relation, err error) {
-	switch {
+	switch _, describes := ctx.Session.(describe.Session); {
+	case !describes:
+		err = sqlerr.Unsupported.New("This session cannot read %s", name.Database)
 	case c.show != nil && name.Table == parse.ShownTable:
 		c.unshared = true
 		if c.presentOnly {

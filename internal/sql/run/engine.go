@@ -21,6 +21,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/replica"
+	"github.com/varvedb/varve/internal/sql/runahead"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
@@ -93,6 +94,7 @@ type Engine struct {
 	memory        *sql.MemoryManager
 	replayBudget  *semaphore.Weighted
 	workMemory    *workmem.Pool
+	shadows       *runahead.Pool
 	replyMemory   *workmem.Pool // see Session.AdmitReply
 	cachesDropped time.Time     // by DropCaches, which is for one goroutine
 	now           func() time.Time
@@ -125,6 +127,7 @@ type Stats struct {
 	Restarts  uint64 // times that a transaction was run again after a conflict
 	Conflicts uint64 // that clients were told of
 	Plans     uint64 // made because none was cached
+	Passes    uint64 // that shadows have made, to run ahead of statements
 	WorkBytes int64  // in use now, of Config.WorkBytes
 }
 
@@ -145,6 +148,7 @@ func NewEngine(cfg Config) *Engine {
 		queueHotRows: cfg.QueueHotRows,
 		replayBudget: semaphore.NewWeighted(cfg.ReplayBytes),
 		workMemory:   workmem.NewPool(cfg.WorkBytes),
+		shadows:      runahead.NewPool(cfg.WorkBytes / 8),
 		replyMemory:  workmem.NewPool(cfg.WorkBytes / 2),
 	}
 	if e.now == nil {
@@ -189,7 +193,7 @@ func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }
 
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
-	return Stats{Commits: e.counts.commits.Load(), Restarts: e.counts.restarts.Load(), Conflicts: e.counts.conflicts.Load(), Plans: e.plans.Planned.Load(), WorkBytes: e.workMemory.Used() + e.replyMemory.Used()}
+	return Stats{Commits: e.counts.commits.Load(), Restarts: e.counts.restarts.Load(), Conflicts: e.counts.conflicts.Load(), Plans: e.plans.Planned.Load(), Passes: e.shadows.Passes.Load(), WorkBytes: e.workMemory.Used() + e.replyMemory.Used()}
 }
 
 // DrainForwarded stops accepting statements from other nodes, and returns when those that it has accepted have been answered, or ctx ends.

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -62,6 +63,8 @@ func (s *Local) beginStep() (start statementStart, _ error) {
 
 // step runs the request in s.run. A panic in it fails only the statement.
 func (s *Local) step(ctx context.Context, out *output.Buffer) (err error) {
+	s.tx.ahead.Begin()
+	defer func() { err = cmp.Or(s.tx.ahead.End(), err) }()
 	defer contain.Catch(&err)
 	req := s.run.request
 	if err := s.tx.checkCurrent(s.runStatement(s.newContext(ctx, req), req, out)); err != nil {

@@ -124,7 +124,7 @@ func (h *routineHost) prepareFunction(ctx *sql.Context, stored *planner.StoredFu
 		return nil, err
 	}
 	spec, as := definition.ProcedureSpec, stored.Invoker
-	if runsAsDefiner(stored.Routine, spec) {
+	if planner.RunsAsDefiner(stored.Routine, spec) {
 		as = plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}
 	}
 	f := &calledFunction{StoredFunction: stored, settings: h.settingsOf(stored.Routine), args: make([]procedure.Variable, len(spec.Params)-1)}

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/readonly"
+	"github.com/varvedb/varve/internal/sql/runahead"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/quota"
@@ -113,6 +114,7 @@ func (s *Local) addParts(busy *busyParts) {
 	s.hotRows = place(&busy.hotRows, hotRowPolicy{core: c})
 	s.tx = place(&busy.tx, txnManager{core: c, meter: s.meter, hotRows: s.hotRows})
 	s.tx.replies, s.tx.onGrowth = confirmer{s.tx}, s.tx.afford
+	s.tx.ahead = runahead.Runner{Pool: s.engine.shadows, Host: s.tx}
 	s.tx.assign = s.assign
 	s.retrier = place(&busy.retrier, retrier{core: c, meter: s.meter, tx: s.tx, locks: &busy.lockSet, runAgain: s.runAgain})
 	s.parser = place(&busy.parser, planner.Parser{Cache: s.engine.plans, Process: s.process, Vars: s.vars, Memory: s.memory.Account})

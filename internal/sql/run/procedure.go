@@ -67,7 +67,7 @@ func (h *routineHost) call(ctx *sql.Context, req *Request, ast *sqlparser.Call, 
 	}
 	err = h.transact(ctx, parse.Evaluating(ast), func() (err error) {
 		h.run.phase = planning
-		if d, spec, stored, err = h.findProcedure(ctx, ast); err == nil && runsAsDefiner(stored, spec) {
+		if d, spec, stored, err = h.findProcedure(ctx, ast); err == nil && planner.RunsAsDefiner(stored, spec) {
 			err = h.access.CheckDefinerExists(plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}, d.Name())
 		}
 		if err == nil {
@@ -92,7 +92,7 @@ func (h *routineHost) call(ctx *sql.Context, req *Request, ast *sqlparser.Call, 
 	result, err := procedure.Call(ctx, h, spec, collation, args, func() (leave func()) {
 		outer := h.enterRoutine(d, h.settingsOf(stored), false)
 		h.access.EnterProcedure(d.Name())
-		if runsAsDefiner(stored, spec) {
+		if planner.RunsAsDefiner(stored, spec) {
 			h.access.ActAsProcedureDefiner(plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}, h.wasCalled(d)) // until it leaves
 		}
 		return func() { h.leaveRoutine(&outer) }
@@ -129,11 +129,6 @@ func (h *routineHost) answerCall(ctx *sql.Context, out *output.Buffer, result pr
 
 func (h *routineHost) wasCalled(d *storage.Database) func(name string) bool {
 	return func(name string) bool { return h.engine.catalog.WasCalled(d, name) }
-}
-
-// runsAsDefiner is false for text that says neither, which an earlier release stored.
-func runsAsDefiner(stored *catalog.Routine, spec *sqlparser.ProcedureSpec) bool {
-	return stored.Definer != (catalog.Account{}) && parse.CharacteristicsOf(spec.Characteristics).AsDefiner()
 }
 
 func (h *routineHost) arguments(ctx *sql.Context, req *Request, ast *sqlparser.Call, spec *sqlparser.ProcedureSpec) (_ []procedure.Variable, err error) {

@@ -14,7 +14,11 @@ import (
 
 // Rehearse is for tests. Each statement then runs to its end and fails as if its database had closed, and next as if it
 // had lost a conflict, wherever it can be run again. Each commit is preceded by a replay. Clients should notice nothing.
-func (e *Engine) Rehearse() { e.rehearsing.Store(true) }
+// Each statement has a shadow too.
+func (e *Engine) Rehearse() {
+	e.rehearsing.Store(true)
+	e.RehearseShadows()
+}
 
 // AwaitsTable is for tests. It reports whether a connection is waiting for a table lock on this node.
 func (e *Engine) AwaitsTable(connection uint32) bool {

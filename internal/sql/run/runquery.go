@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/value"
 	"github.com/varvedb/varve/internal/txn"
@@ -42,6 +43,7 @@ func (r *queryRunner) planFor(ctx *sql.Context, req *Request) (*planner.Query, *
 	}
 	q, env, err := r.planner.Plan(ctx, &req.Input, req.Statement.AST, selectLimit)
 	if err == nil && req == r.run.request {
+		r.tx.ahead.Planned(q)
 		r.run.dataless = len(q.RowSources) == 0 && !q.CallsFunctions()
 	}
 	if err == nil && q.Positions != 0 && r.tx.mode().Open() {
@@ -304,7 +306,7 @@ func (r *queryRunner) explain(ctx *sql.Context, req *Request, ast *sqlparser.Exp
 	return out.AddAll(ctx, explain.TreeSchema, []sql.Row{{explain.Tree(q.Statement, measured)}})
 }
 
-// maintain has nothing to do but find the tables: estimates come from the tree, and checkpoints keep that compact.
+// maintain runs ANALYZE TABLE and OPTIMIZE TABLE. The second has nothing to do but find the tables, since checkpoints keep the tree compact.
 func (r *queryRunner) maintain(ctx *sql.Context, req *Request, ast *parse.Maintain, out *output.Buffer) error {
 	var rows []sql.Row
 	for i := 0; i < len(ast.Tables) && !req.Describe; i++ {
@@ -330,13 +332,27 @@ func (r *queryRunner) maintain(ctx *sql.Context, req *Request, ast *parse.Mainta
 		if err != nil {
 			return err
 		}
-		if full := database + "." + name; table != nil {
-			rows = append(rows, sql.Row{full, ast.Operation, "status", "OK"})
-		} else {
-			rows = append(rows, sql.Row{full, ast.Operation, "Error", "Table '" + full + "' doesn't exist"}, sql.Row{full, ast.Operation, "status", "Operation failed"})
+		told, err := maintainTable(ctx, ast.Operation, database+"."+name, table, i == 0)
+		if err != nil {
+			return err
 		}
+		rows = append(rows, told...)
 	}
 	return out.AddAll(ctx, maintenanceColumns, rows)
+}
+
+// maintainTable returns the rows of the result for a table, which is nil if it does not exist. The statement runs on the owner of its first table.
+func maintainTable(ctx *sql.Context, operation, name string, table *storage.Table, first bool) ([]sql.Row, error) {
+	told := []sql.Row{{name, operation, "status", "OK"}}
+	switch {
+	case table == nil:
+		return []sql.Row{{name, operation, "Error", "Table '" + name + "' doesn't exist"}, {name, operation, "status", "Operation failed"}}, nil
+	case operation != "analyze":
+		return told, nil
+	case !first && table.Database().Elsewhere() != nil:
+		return []sql.Row{{name, operation, "note", "Its database is on another node; analyze it in a statement of its own"}}, nil
+	}
+	return told, table.Analyze(ctx)
 }
 
 // isUnsafeUpdate is for @@sql_safe_updates: an UPDATE or a DELETE needs a LIMIT, or a WHERE that an index serves.

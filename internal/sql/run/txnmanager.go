@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/runahead"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -29,6 +30,7 @@ import (
 // and makes one attempt to commit. Retrying is left to the retrier.
 type txnManager struct {
 	*core
+	ahead runahead.Runner
 	transaction
 	machine txnmode.Machine
 	replies confirmer
@@ -159,6 +161,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		LockTimeout:  tx.lockTimeout(),
 		StoreTimeout: tx.vars.StoreTimeout,
 		Stalls:       tx.waits,
+		Misses:       &tx.ahead,
 		Failures:     tx.reads,
 		Skips:        skips,
 		Queues:       &tx.waits.idleWaits,

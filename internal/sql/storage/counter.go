@@ -114,7 +114,7 @@ func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 	if err := w.join(); err != nil {
 		return plan.Numbers{}, err
 	}
-	if session(w.ctx).Staging() {
+	if session(w.ctx).Staging() || w.db.shadow != nil {
 		highest, err := w.highestAutoValue(w.ctx, w.tx)
 		return w.numbersAfter(max(highest, above), count), err
 	}

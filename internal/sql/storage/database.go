@@ -85,7 +85,8 @@ type Database struct {
 	name    string
 	m       *txn.Manager
 	isPast  bool          // it is a view for AS OF
-	private *privateState // in place of m, for a temporary table
+	private *privateState // in place of m, for a temporary table or a shadow
+	shadow  *txn.Shadow   // nil unless it is one
 
 	TableLocks tablelock.Manager
 
@@ -138,7 +139,12 @@ func NewReplica(name string, m *txn.Manager) *Database {
 func (d *Database) ID() base.DatabaseID { return d.m.Source().ID() }
 
 // Err returns why such a database no longer serves here, or nil if it still does.
-func (d *Database) Err() error { return d.m.Source().Err() }
+func (d *Database) Err() error {
+	if d.shadow != nil {
+		return nil
+	}
+	return d.m.Source().Err()
+}
 
 // OnReplica reports whether d is a replica of a database that another node owns.
 func (d *Database) OnReplica() bool { return d.m != nil && d.m.OnReplica() }

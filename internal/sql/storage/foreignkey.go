@@ -231,7 +231,7 @@ func (w *tableWriter) checkParents(before, r value.Row) error {
 		found, err := w.hasMatch(ref, r)
 		if err != nil {
 			return err
-		} else if !found {
+		} else if !found && w.db.shadow == nil { // a shadow goes on, to find the other parents in the same pass
 			return sqlerr.NoParent.New("Cannot add or update a child row: a foreign key constraint fails (%s)", ref.describe(w.database))
 		}
 	}

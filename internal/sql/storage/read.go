@@ -203,7 +203,7 @@ func (r *reader) readPath(env *expr.Env, tx *txn.Txn, view txn.Frozen, selected 
 	if q := selected[i].query; q != nil {
 		return r.search(env, tx, view, path, q, visit)
 	}
-	w := indexWalk{accessPath: path, ctx: env.Ctx, tx: tx, view: view, access: r.access, exhaustive: r.sieve.Exhaustive, window: firstPrefetchRows(r.scan)}
+	w := indexWalk{accessPath: path, ctx: env.Ctx, tx: tx, view: view, access: r.access, demand: r.scan.Demand, exhaustive: r.sieve.Exhaustive, window: firstPrefetchRows(r.scan)}
 	if needed := selected[i].quorum; needed > 0 {
 		w.quorum = &quorum{needed, map[string]int{}, gathering{ctx: env.Ctx}}
 	}

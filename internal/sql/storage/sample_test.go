@@ -94,3 +94,19 @@ func TestAGuessedPlanIsNotUsedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnalyzeTakesNewSamplesAndReplacesPlans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newAlbums(t)
+		f.checkpoint()
+		f.exec(photosOfPicks, "update photos set album = (id - 1) div 20") // which leaves the table's size as it was
+		f.checkpoint()
+		time.Sleep(time.Minute)
+		f.exec(photosOfPicks)
+		f.expect("analyze table photos, nothing", "d.photos | analyze | status | OK\nd.nothing | analyze | Error | Table 'd.nothing' doesn't exist\nd.nothing | analyze | status | Operation failed")
+		if f.plansMadeFor(photosOfPicks) != 1 {
+			t.Error("the old plan was used again")
+		}
+		f.expectPhotosPerAlbum("20")
+	})
+}

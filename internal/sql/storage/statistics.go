@@ -64,7 +64,9 @@ var errNoSnapshots = errors.New("the database has no snapshots")
 
 // onSnapshot runs read on the durable state.
 func (s statistics) onSnapshot(read func(*db.Snapshot) error) error {
-	if s.table.db.m == nil {
+	if shadow := s.table.db.shadow; shadow != nil {
+		return read(shadow.Snapshot())
+	} else if s.table.db.m == nil {
 		return errNoSnapshots
 	}
 	snap, err := s.table.db.m.Snapshot()
@@ -108,7 +110,7 @@ func (s statistics) size(env *expr.Env, ix *index) *indexSize {
 	cached := &ix.statistics.size
 	switch old := cached.Load(); {
 	case old.fresh():
-	case s.table.db.private != nil: // all its keys are in its transaction, and count as uncommitted
+	case s.table.db.IsTemporary(): // all its keys are in its transaction, and count as uncommitted
 		return &indexSize{}
 	case s.table.db.outline != nil:
 		outline := s.table.db.outline.Tables[s.table.Table.Name]
@@ -136,7 +138,7 @@ func (s statistics) uncommitted(env *expr.Env, span kv.Span) float64 {
 		return 0
 	}
 	tx, err := s.table.db.txn(env.Ctx)
-	if err != nil || tx.WrittenBytes() < negligibleBytes && !tx.IsPrivate() {
+	if err != nil || tx.WrittenBytes() < negligibleBytes && !s.table.db.IsTemporary() {
 		return 0
 	}
 	return float64(tx.CountWrites(span))
@@ -176,7 +178,7 @@ func (s statistics) rowsIn(ctx context.Context, env *expr.Env, planned *plan.Ind
 			rows, err = countKeys(ctx, snap, span)
 			return err
 		})
-		if !ok && s.table.db.private == nil {
+		if !ok && !s.table.db.IsTemporary() {
 			rows, known = s.Rows(env)/guessedRowsPerKey, false
 			plan.NoteGuess(env)
 		}

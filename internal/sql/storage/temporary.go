@@ -63,7 +63,7 @@ func (d *Database) NewTemporary(ctx *sql.Context, define func(in *Database)) (*T
 }
 
 // IsTemporary reports whether d is that of a Temporary.
-func (d *Database) IsTemporary() bool { return d.private != nil }
+func (d *Database) IsTemporary() bool { return d.private != nil && d.shadow == nil }
 
 func (p *privateState) counter(def catalog.Counter) *sequence.Counter {
 	if def.ID == 0 {

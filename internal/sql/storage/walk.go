@@ -25,6 +25,7 @@ type indexWalk struct {
 	view   txn.Frozen
 	access txn.Access
 	quorum *quorum // nil unless a row may have several entries in the spans
+	demand int64   // see plan.Scan
 
 	exhaustive bool // see plan.Sieve
 
@@ -76,7 +77,7 @@ func (w *indexWalk) readSpan(s *indexSpan, visit visitor) error {
 	if w.exhaustive {
 		it = w.view.ScanAll(w.ctx, s.Span, w.direction(), access)
 	} else {
-		it = w.view.Scan(w.ctx, s.Span, w.direction(), access)
+		it = w.view.ScanSome(w.ctx, s.Span, w.direction(), access, w.demand)
 	}
 	defer it.Close()
 	for it.Next() {

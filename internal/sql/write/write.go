@@ -275,7 +275,7 @@ func (r *run) apply(p *pending) (err error) {
 	default:
 		err = e.applyInsert(p)
 	}
-	if err != nil {
+	if err != nil && !r.InShadow {
 		return err
 	}
 	return r.judgeWarnings()

@@ -29,6 +29,7 @@ func startServers(t *testing.T, others controls, cold bool) *servers {
 	s := &servers{t: t, controls: others}
 	if cold {
 		s.engine, s.cold = sqltest.NewColdEngine(t)
+		s.engine.RehearseShadows()
 	} else {
 		s.engine = sqltest.NewEngine(t)
 	}
