@@ -187,10 +187,26 @@ func TestAnAdoptedCopyOnlyReadsItsOriginalsLogStores(t *testing.T) {
 func TestAStoreThatIsBeingServedCannotBeAdopted(t *testing.T) {
 	t.Parallel()
 	s := startQuickSite(t)
+	s.awaitLog(true) // so that the stop interrupts no log's beginning
 	s.varve(2, "a node is serving this very store", "adopt", "--store", s.rig.StoreURL)
 	s.varve(0, "may now serve", "adopt", "--also", "--store", strings.Replace(s.rig.StoreURL, "127.0.0.1", "localhost", 1))
 	s.Stop()
 	s.varve(0, "may now serve", "adopt", "--store", s.rig.StoreURL)
+}
+
+// A node that is paused cannot say that it has the store, and would commit to its log when it woke.
+func TestAStoreWhoseNodeIsPausedCannotBeAdopted(t *testing.T) {
+	t.Parallel()
+	s := startQuickSite(t)
+	s.awaitLog(true)
+	s.Pause()
+	s.varve(2, "quick log that has not ended", "adopt", "--store", s.rig.StoreURL)
+	s.Resume()
+	s.commit(renameA)
+	s.Stop()
+	s.varve(0, "may now serve", "adopt", "--store", s.rig.StoreURL)
+	s.startNode()
+	s.expectTitles("shop.photo", "b")
 }
 
 func TestUpgradeComesBeforeLogStores(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/address"
 	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -27,6 +28,10 @@ ones. Run it with the nodes' --store and endpoint.
 The copy must be whole, and made while every node was stopped. Otherwise use "varve recover".
 Nothing stops nodes that still use the original, and a cluster needs a new --etcd-prefix.
 
+A store with a quick log that has not ended is refused, since its node may only be paused or cut
+off. That node would go on acknowledging commits, which would be lost. Give --no-node-remains once
+you are sure that this is a copy, or that every process which served it has ended.
+
 Run it too after putting an older copy back at the same address. A reader of a feed goes on if
 the copy has every commit that it has read, and otherwise gets error 1236.`,
 		Example: `  varve adopt --store s3://fernleaf-2/varve
@@ -35,6 +40,7 @@ the copy has every commit that it has read, and otherwise gets error 1236.`,
 	}
 	url := requiredFlag(cmd, "store", storeUsage)
 	also := cmd.Flags().Bool("also", false, "keep the old addresses, since this is only another way to the same store")
+	noNodeRemains := cmd.Flags().Bool("no-node-remains", false, "adopt a store whose nodes were not stopped cleanly; commits are lost if one of them still has this very store")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
 		bucket, err := reachStore(ctx, *url)
@@ -50,6 +56,11 @@ the copy has every commit that it has read, and otherwise gets error 1236.`,
 		}
 		if !*also {
 			if err := refuseIfServed(ctx, store); err != nil {
+				return err
+			}
+		}
+		if !*also && !*noNodeRemains {
+			if err := refuseOpenQuickLogs(ctx, store); err != nil {
 				return err
 			}
 		}
@@ -73,6 +84,16 @@ func refuseIfServed(ctx context.Context, store *objstore.Client) error {
 		return usageError("a node is serving this very store, at %s: stop every node first, or give --also if this is only another way to it", host)
 	} else if base.IsCorruption(err) { // then no node can have started
 		return nil
+	}
+	return err
+}
+
+// refuseOpenQuickLogs covers the node that refuseIfServed cannot hear. Nothing tells a paused node from a dead one, so the operator must.
+func refuseOpenQuickLogs(ctx context.Context, store *objstore.Client) error {
+	open, err := sharedlog.Collector{Store: store}.Stranded(ctx, nil)
+	if len(open) > 0 {
+		return usageError("this store has a quick log that has not ended, and its node may only be paused or cut off: stop every node cleanly first, " +
+			"or give --no-node-remains if this is a copy or all of them have ended")
 	}
 	return err
 }

@@ -53,7 +53,7 @@ func Start(ctx context.Context, binary, dir string, storeFlags ...string) (r *Ri
 	r.StoreURL = "s3://varve/dev?region=us-east-1&endpoint=" + r.Endpoint
 	if len(earlier) > 0 {
 		// The store has a new port. This fails if no node has served it; after any other failure, the nodes say what is wrong.
-		r.Command("operator", "adopt", "--store", r.StoreURL).Run()
+		r.Command("operator", "adopt", "--no-node-remains", "--store", r.StoreURL).Run()
 	}
 	return r, nil
 }
