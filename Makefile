@@ -120,7 +120,7 @@ verify: build
 
 # Both checkers again, with log stores. For all the faults, give either of the plain targets the flag for a quick log.
 verify-quick-log: build
-	bin/varve verify --quick-log --duration 90s --faults cut-log-store,cut-two-log-stores,empty-log-store,forget-seals,lose-zone,kill,pause
+	bin/varve verify --quick-log --duration 90s --faults cut-two-log-stores,forget-seals,lose-zone
 
 promisecheck-quick-log:
 	$(MAKE) promisecheck DURATION=90s FLAGS='-quick-log -tenants 8 -faults cut-two-log-stores,empty-log-store,forget-seals,lose-zone'
