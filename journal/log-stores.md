@@ -54,3 +54,27 @@ With log stores the twenty inserts wait for twenty quick segments instead.
 
 `forget-seals` first only paused the owner and emptied a store. But the third store still had its seals, and its refusal would nearly always have stopped the waking owner first. So that store is now silent for the owner for a second.
 With a build that counted a store whose marker was gone, two rounds of it in `varve verify` then gave 89 lost commits. `promisecheck` has the same scene, but was not tried on that build.
+
+## On real processes
+
+`varve dev --quick-log --zone-delay 1.5ms`, with the clients, on four cores of a machine whose load average was 70. `varve doctor` measured the simulated log stores at a median of 6 to 7 ms and a p99 of 12 to 14,
+and not 5 and 10, so every figure here is somewhat too slow. The first three rows are three runs, with PyMySQL at the owner. The others are one run each.
+
+| | target | measured | |
+|---|---|---|---|
+| one connection's commit | p50 8 ms | 12.9, 13.5, 13.1 | missed |
+| one locked row, with four clients | 120 a second | 69, 71, 76 | missed |
+| a `SKIP LOCKED` queue of 400 jobs, with eight workers | twice MySQL's time | 2.4, 2.3, 2.5 s, against 0.42, 0.49, 0.43 | missed |
+| the main job as a `CALL`, with no images, at only 500 a second | p99 25 ms, for $1,300 | 34.6 ms, for $1,200 | the wait is missed |
+| the same, with one log store paused | no error, p99 50 ms | no error, 45.2 ms | met, at that load |
+| the owner and a log store are killed | 5 s, and nothing lost | 2.9 s, one error for the commit under way, and none of 480 lost | met, with one connection |
+
+WordPress was not run. **About 4 ms of each commit is the witness,** which must answer from another zone before the segment is sent. That was lost in a wait of 100 ms, and is now a third of the wait. One run each:
+
+| | one connection's p50 | one locked row |
+|---|---|---|
+| three zones | 13.1 ms | 70 a second |
+| three zones, with `--trust-clock` | 8.7 ms | 114 |
+| no delay between nodes | 9.0 ms | 99 |
+
+The relay between the zones has the same coarse timers as the simulated stores, so its 1.5 ms is more here. A witness in the node's own zone (`--physical-host`) should avoid most of that cost, but was not tried.

@@ -98,6 +98,7 @@ func TestCheckReadsAQuickLog(t *testing.T) {
 	s := startQuickSite(t)
 	s.dieAfter("INSERT INTO shop.photo VALUES ('b', NULL), ('c', NULL)")
 	s.varve(0, "1 tables, 3 rows.*no corruption found", "check", "shop", "--store", s.rig.StoreURL)
+	s.varve(0, "the marker .marker/", "inspect", objectsAt(t, s.rig.Path("log1"), "objects", "*", "marker", "*.obj")[0])
 	s.cutOff(simstore.Refuse, 0)
 	s.varve(0, "1 tables, 3 rows.*no corruption found", "check", "shop", "--store", s.rig.StoreURL)
 	s.cutOff(simstore.Refuse, 1)

@@ -96,6 +96,12 @@ func MarkerObject(name string) []byte {
 	return codec.End(append(markerFormat.Begin(len(name)), name...))
 }
 
+// MarkerName checks a marker, and returns the name that it holds.
+func MarkerName(object []byte) (string, error) {
+	name, err := markerFormat.Open(object)
+	return string(name), err
+}
+
 func newMarkerName() string { return MarkerPrefix + rand.Text() }
 
 // createOnce creates a marker, and tries each name only once. A create that failed may land at any time, even

@@ -22,6 +22,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/page"
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
 // shownBytes is how much of a key or a value is printed.
@@ -35,7 +36,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
 		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VSYS": p.fallbackSlot, "VNUM": p.reservation, "VBAK": p.backupLink,
-		"VHOB": p.heatMap, "VHOS": p.heatMap, "VBUN": p.bundle, "VDIG": p.digest, "VTAL": p.savedTail, "VADR": p.addresses, "VFRK": p.fork,
+		"VHOB": p.heatMap, "VHOS": p.heatMap, "VBUN": p.bundle, "VDIG": p.digest, "VTAL": p.savedTail, "VADR": p.addresses, "VFRK": p.fork, "VMRK": p.marker,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
@@ -62,6 +63,14 @@ func (p printer) addresses(object []byte) error {
 	record, err := address.Decode(object)
 	for _, at := range record.Addresses {
 		p.line("the store may be served at %q", at)
+	}
+	return err
+}
+
+func (p printer) marker(object []byte) error {
+	name, err := logstore.MarkerName(object)
+	if err == nil {
+		p.line("the marker %q of a log store", name)
 	}
 	return err
 }
