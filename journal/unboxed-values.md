@@ -57,15 +57,11 @@ Nothing differed in 11 million decoded rows, 2.5 million encoded ones and the ty
 
 The boxed path is no slower. In the best runs, before and after: encoding a row 236 and 235 ns, decoding it 369 and 341, its nine keys 190 and 165, and reading a decimal counter 139 and 34.
 
-## The order of the rest
+## The rest
 
-`row.Box` and `row.Unbox` are the bridge. Work outward from the stored row, so that the bridge is crossed once and moves toward the wire.
+[Expressions](unboxed-expressions.md) and [tables, operators and results](unboxed-tables.md) now use these values. `Batch` and `Hasher` were deleted on the way, and so was the boxed side of the benchmarks above.
+`row.Box` and `row.Unbox` are the bridge to what is still boxed. It can go after these steps:
 
-1. **Tables.** Build `StoredColumn`s with `catalog.Column.ValueType`. Scans and point reads fill batches, with one `Decoder` for the filter. An old index takes its weights from `sortkey.Codec.Weights`.
-   `Codec.Locate`, which places a bound among a column's values, still takes boxed values. Reading blobs ahead, and counting their memory, must move from `row.large` to the operator that calls `Fetch`.
-2. **The binder** gives each expression a `Type`, in place of `sql.Type`, `Bounds`, `Padding` and `Nullable`. This can start at the same time.
-3. **Expressions** are [done](unboxed-expressions.md). That page says what step 2 still needs.
-4. **Writes** use `EncodeRow`, `AppendKey` and `Identical`. Then `row.Format.Encode` can go.
-5. **The wire** prints batches, and reads parameters into values that borrow the packet.
-6. **Sorts, groups and joins** use `Arena`, `Hasher`, `AppendSortKey` and `Sum`. Spills and forwarded statements need a packed form of values and types, which is not written.
-7. Delete the bridge and the boxed halves of `row` and `sortkey`. What remains of `sortkey` is the one package for character sets.
+1. **The binder** gives each expression a `Type`, in place of `sql.Type`, `Bounds`, `Padding` and `Nullable`.
+2. **The wire** reads parameters into values. They are still text, which the planner parses, and forwarded statements carry them and their results as text too.
+3. **`sortkey.Codec.Locate`**, which places a bound among a column's values, takes a `Value`. What then remains of `sortkey` is the one package for character sets.
