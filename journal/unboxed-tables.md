@@ -35,6 +35,8 @@ The last two rows' gains are within the noise. By the profile, passing a key and
 ## What failed
 
 - **Touching a batch's lines of memory ahead**, to overlap the misses: Q6 took 0.26 and 0.23 s, against 0.25 and 0.22 (`patches/touch-a-batch-ahead.patch`). The guess was that a scan waits for memory. It is bound by its instructions.
+- **A table at most half full, with its long keys in one growing slice**, made `COUNT(DISTINCT text)` slower than Go's map on a new server, which pays for each page that it first touches: 225 and 241 ms, against 159 and 187.
+  It is now up to three quarters full, and keeps long keys in chunks. In the best of five runs, twice: 115 and 69 ms, against 116 and 100 before that, and 157 and 134 with the map.
 - **A loop of its own for unwanted fields**: `field.Find` stayed at 26% of a filtered scan (`patches/skip-unwanted-fields.patch`). Each field's place depends on the length of the one before, which costs about 4 ns.
 
 ## What is left

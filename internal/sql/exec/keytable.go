@@ -9,23 +9,17 @@ import (
 )
 
 // keyTable numbers the different keys that it is given, from 0. It is a hash table with linear probing, which is at
-// most half full. A short key, as that of an integer is, lies in its slot, so a search for it reads one line of memory.
+// most three quarters full. A short key, as that of an integer is, lies in its slot, so a search for it reads one line of memory.
 // The zero keyTable is empty.
 type keyTable struct {
 	slots []keySlot // a power of two of them
 	count int
-	long  []longKey
-	arena value.Arena
+	long  rowList // of the keys that are not short
 }
 
 type keySlot struct {
-	word  uint64 // a short key and its length, or else longMark and the hash of a long one; 0 if the slot is free
-	index int    // the number of a short key, or the place of a long one in keyTable.long
-}
-
-type longKey struct {
-	key    string
-	number int
+	word         uint64 // a short key and its length, or else longMark and the hash of a long one; 0 if the slot is free
+	number, long int32  // the second is a long key's place in keyTable.long
 }
 
 const (
@@ -66,10 +60,8 @@ func (t *keyTable) find(key []byte) int {
 	for i := t.home(word); t.slots[i].word != 0; i = (i + 1) & (len(t.slots) - 1) {
 		switch slot := t.slots[i]; {
 		case slot.word != word:
-		case word < longMark:
-			return slot.index
-		case t.long[slot.index].key == string(key):
-			return t.long[slot.index].number
+		case word < longMark, t.long.at(int(slot.long))[0].Text() == string(key):
+			return int(slot.number)
 		}
 	}
 	return -1
@@ -78,17 +70,18 @@ func (t *keyTable) find(key []byte) int {
 // add keeps a copy of a key that the table lacks, and returns its number.
 func (t *keyTable) add(key []byte) int {
 	if len(key) > maxShortKeyBytes {
-		key = append(t.arena.Reserve(len(key)), key...)
+		key = t.long.arena.Keep(value.Bytes(key)).Bytes()
 	}
 	return t.adopt(key)
 }
 
 // adopt is add for a key that will never change, and so need not be copied.
 func (t *keyTable) adopt(key []byte) int {
-	t.reserve(t.count + 1)
-	slot := keySlot{wordOf(key), t.count}
+	t.makeRoom()
+	slot := keySlot{wordOf(key), int32(t.count), int32(t.long.count)}
 	if slot.word >= longMark {
-		slot.index, t.long = len(t.long), appendDoubling(t.long, longKey{value.Bytes(key).Text(), t.count})
+		t.long.width = 1
+		t.long.adopt(value.Bytes(key))
 	}
 	t.place(slot)
 	t.count++
@@ -103,14 +96,14 @@ func (t *keyTable) place(slot keySlot) {
 	t.slots[i] = slot
 }
 
-// reserve makes room for so many keys in all.
-func (t *keyTable) reserve(keys int) {
+// makeRoom precedes the adding of a key.
+func (t *keyTable) makeRoom() {
 	const fewestSlots = 8
-	if 2*keys <= len(t.slots) {
+	if 4*(t.count+1) <= 3*len(t.slots) {
 		return
 	}
 	old := t.slots
-	t.slots = make([]keySlot, max(fewestSlots, 1<<bits.Len(uint(2*keys-1))))
+	t.slots = make([]keySlot, max(fewestSlots, 2*len(old)))
 	for _, slot := range old {
 		if slot.word != 0 {
 			t.place(slot)

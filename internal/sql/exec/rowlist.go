@@ -17,14 +17,25 @@ const chunkRows = 256
 
 // add appends a copy of a row.
 func (l *rowList) add(row []value.Value) {
+	chunk := l.next()
+	*chunk = l.arena.AppendUnpinned(*chunk, row...)
+}
+
+// adopt is add for a row that borrows from no page.
+func (l *rowList) adopt(row ...value.Value) {
+	chunk := l.next()
+	*chunk = append(*chunk, row...)
+}
+
+// next counts a row, and returns the chunk that it is to be appended to.
+func (l *rowList) next() *[]value.Value {
 	if l.count == 0 {
 		l.chunks = append(l.chunks, nil) // most lists are short
 	} else if l.count%chunkRows == 0 {
 		l.chunks = append(l.chunks, make([]value.Value, 0, chunkRows*l.width))
 	}
-	last := &l.chunks[len(l.chunks)-1]
-	*last = l.arena.AppendUnpinned(*last, row...)
 	l.count++
+	return &l.chunks[len(l.chunks)-1]
 }
 
 func (l *rowList) at(n int) []value.Value {
