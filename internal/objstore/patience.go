@@ -37,13 +37,13 @@ func (c *Client) AwaitAnswer(ctx context.Context) error {
 	defer cancel()
 	patient := make(chan error, 1)
 	timer := time.AfterFunc(baseDeadline/8, func() { // so a store that is well gets just one request
-		_, err := c.List(Patiently(ctx), probePrefix, "", 1)
+		_, err := c.List(Patiently(ctx), "", "", 1)
 		if err == nil {
 			cancel()
 		}
 		patient <- err
 	})
-	_, err := c.List(ctx, probePrefix, "", 1)
+	_, err := c.List(ctx, "", "", 1)
 	cancel()
 	if !timer.Stop() && <-patient == nil {
 		return nil
