@@ -51,7 +51,8 @@ These missed it:
 | insert of 1000, unique and 2 foreign keys | 1 | 0.93 | 2.42 | 1747 | 2603 |
 
 Long lists pay for CPU, and a lone scan for its read-ahead's ramp. A shadow does not follow a packet's later statements, which the owner has not been sent yet.
-**The insert of 1,000 is slower than before.** Its pages are half as large again as the disk cache, and it took 0.8 to 2.4 s in other runs. With 64 MB of cache and twice the data it took 0.87 s, against 1.19. Allowing 4,096 misses in a pass made it 5.8 s.
+**The insert of 1,000 became slower**, with pages half as large again as the disk cache. Six runs took 0.6 to 5.2 s, against 0.8 to 0.9 with no shadow. Allowing 4,096 misses in a pass took 5.8 s, and having the write
+prefetch its batch again did not help. The store throttled nothing. With 512 misses in a pass, six runs took 0.63 to 0.82 s, so an `INSERT` now has that limit. The tables' inserts were timed before it. I did not prove the cause.
 
 These shapes were written after the mechanism, though the last two then led to changes:
 
@@ -76,7 +77,7 @@ These shapes were written after the mechanism, though the last two then led to c
 | Allow 16 misses in a scan that is run repeatedly | `EXISTS` wants one row, so its shadow tried one candidate in each pass: 2.1 s, against 0.8. Allowing 16 in every scan was my first version, and an older test caught it: 22 requests for `LIMIT 5`, where 10 do. |
 | Have readers wait for a page that another is fetching with its neighbours | Only single pages were shared, so a statement and its shadow fetched the same batch twice: 12 to 14 requests for that `LIMIT 5`, against 10. |
 | Ask again for a scan's leaf that has left the cache | A function on 5,000 rows was killed at 14 s, and now takes 1.7. The shadow's own fetches had evicted the leaf that led to the other rows. |
-| Pause after a pass that finds nothing, and do not end | An insert of 1,000 rows whose pages exceed the cache took 4.7 to 5.7 s, against 0.9 with no shadow at all. A lookup caches its row apart only if it has fetched the page itself, so the shadow's early fetches left the statement's rows to be evicted. |
+| Pause after a pass that finds nothing, and do not end | An insert of 1,000 rows whose pages exceed the cache took 4.7 to 5.7 s, against 0.9 with no shadow at all. This was no full cure: see above. My guess is that a lookup caches its row apart only if it has fetched the page itself, so the shadow's early fetches left the statement's rows to be evicted. |
 
 The last two showed only when I halved the data and the cache, to save disk. The first set had hidden them.
 

@@ -21,6 +21,9 @@ import (
 //
 // It is for one goroutine.
 type Shadow struct {
+	// MaxMisses bounds those that one pass fetches. It may be lowered before the first.
+	MaxMisses int
+
 	open   func() (*db.Snapshot, error)
 	schema func() *schemaCache
 
@@ -58,7 +61,7 @@ var (
 
 // NewShadow returns a Shadow of the durable state.
 func (m *Manager) NewShadow() *Shadow {
-	return &Shadow{open: m.Snapshot, schema: m.schema.Load, asked: map[string]int{}}
+	return &Shadow{MaxMisses: maxMissesPerPass, open: m.Snapshot, schema: m.schema.Load, asked: map[string]int{}}
 }
 
 // Pass runs work in a new transaction, and a context in which no read waits for the store. Then it loads
@@ -114,7 +117,7 @@ func (s *Shadow) fetch(ctx context.Context) error {
 // cache cannot keep. So that is asked for again only if the rest of the pass may lie behind it, and never twice in a row.
 func (s *Shadow) asks(key []byte, blocks bool) (bool, error) {
 	s.misses++
-	if len(s.points)+len(s.spans) >= maxMissesPerPass {
+	if len(s.points)+len(s.spans) >= s.MaxMisses {
 		return false, errPassIsFull
 	} else if pass, asked := s.asked[string(key)]; asked && (!blocks || pass >= s.passes-1) {
 		return false, nil

@@ -33,6 +33,8 @@ import (
 // These are a shadow's budget. The requests of one pass are bounded by txn.Shadow.
 const (
 	maxPasses = 64
+	// A long INSERT fetches its own keys in one batch. A shadow that took most of those from it made it up to six times slower.
+	maxMissesOfInsert = 512
 	// All passes together may take freeTime, and half of the time for which the shadow has existed. Each has from minPassTime to maxPassTime.
 	freeTime, minPassTime, maxPassTime = 100 * time.Millisecond, 10 * time.Millisecond, time.Second
 	// A step of a loop counts as at least stepTime, so that a pass ends on a test's virtual clock too.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/exec"
@@ -89,6 +90,9 @@ func newSession(pool *Pool, st *Statement) *session {
 	s.SetCurrentDatabase(st.Session.GetCurrentDatabase())
 	s.GetLastQueryInfo().LastInsertId.Store(st.Session.GetLastQueryInfo().LastInsertId.Load())
 	s.database, s.reads = st.Database.NewShadow()
+	if _, inserts := st.Input.Statement.AST.(*sqlparser.Insert); inserts {
+		s.reads.MaxMisses = maxMissesOfInsert
+	}
 	s.template = sql.NewContext(context.Background(), sql.WithSession(s))
 	s.template.SetQueryTime(st.Time)
 	s.vars = variable.NewSet(variable.Config{Base: s.BaseSession, Context: s.template, Memory: s.memory, OnChange: func() {}})
