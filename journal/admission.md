@@ -1,5 +1,7 @@
 # Admission: fewer open transactions commit more
 
+[A later page](one-ticket.md) limits this to the rows that are in trouble. What this page calls a ticket is now a permit.
+
 ## The problem
 `varve verify --crowded --rate 5000` moves money and appends to lists, two to four rows at a time, in any order, among
 a few thousand. It fell to under 400 commits a second and stayed there. Every answer was right.

@@ -67,8 +67,12 @@ A refusal near the budget harms nobody, as it takes the place of a timeout. Clie
 
 ### The door
 Refusing the oldest and serving the newest kept waits short, but broke the rule. Plain first come, first served had [a median of 1.5 s](overload.md#what-each-part-gains-by-itself), since all wait behind those who are yet to be refused.
-So an overloaded node now decides as a transaction arrives. It keeps as many as it has lately begun in 50 ms. The rest go to a list of their own, and are told at the old pace, or 7.5 times faster once none has joined it for 100 ms.
+So an overloaded node now decides as a transaction arrives. It keeps as many as it has lately begun in 50 ms. The rest go to a list of their own, and are told at the old pace, or 7.5 times faster once none has joined it for 400 ms.
 With 75 ms, reports of 20 ms had a p99 of 106 ms on virtual time, where the test allows 100.
+
+The first door lowered goodput to 1,864 a second at five times a ceiling of 4,009. Clients come in bursts, as their commits become durable together. Most of each burst was turned away, the processors idled, and
+the lulls passed for the end of the flood, which doubled the refusals. Now one that was turned away in the last 150 ms is taken back when the queue runs dry, and none is refused sooner.
+On virtual time, with bursts of 120 and room for 5,000, the node served 2,450 without that, 3,900 with the first half, and over 4,750 with both.
 
 ### Moves
 A move waited for the running `CALL`s, and then gave those that had begun meanwhile 10 s. Under a flood that never sufficed, and one move ran for over 150 s. It now goes on refusing new ones while the backlog drains.
@@ -79,3 +83,40 @@ Also, the end of every transaction woke every waiter for a table lock, and each 
 | tickets, budgets and gates | over 150 s |
 | with the oldest first for the processors, the two changes above | 85 to 147 s |
 | with jammed gates too | 20 to 24 s |
+
+That last run passed, and so did two of later builds. Their slowest moves took 17 s, and 62 s with a benchmark on two of the same cores. We have not repeated the hour that failed.
+
+## Results
+All are from a shared machine with a load of 50 to 130, on four cores, so they are rough. Each is one run.
+
+**The convoy.** 3,000 clients lock two of 60 rows, 50 ms apart, for 70 s.
+
+| | before | after |
+|---|---|---|
+| a sale of other rows: p50; p99 | 50 s; 50 s | 100 ms; 198 ms |
+| the crowd's commits a second | 44 | 120 |
+| their p99 | 53 s | 10 s |
+| the crowd's errors | 2,109 timeouts, 248 deadlocks | 31,669 refusals and deadlocks |
+| a `CALL` of eight transactions on those rows: p50; p99 | 1.8 s; 51 s | 17 s; 18 s |
+
+We did not time the other rows without the crowd in the same run. On virtual time they wait for nothing at all. The `CALL`'s median is worse, as procedures no longer have a queue of their own at the gate.
+
+**Overload.** `scripts/bench-overload -timeout 60s -offer 1,2,5,0.5 -settle 2s -duration 5s`, with the node on one core. "After" lacks the rule that none is refused within 150 ms.
+
+| offered | before: done, % of 3,802 | p99, ms | after: done, % of 4,326 | p99, ms |
+|---|---|---|---|---|
+| the ceiling | 69 | 1,213 | 90 | **840** |
+| 2 times | 69 | 508 | **78** | 332 |
+| 5 times | 75 | 593 | **66** | 288 |
+| half, 2 to 7 s after the flood | all | 8,462 | all | 179 |
+
+The targets were 90%, 400 ms, and no refusal 2 s after the flood. Those in bold miss, and refusals went on for over 2 s. At the ceiling, the slow ones are those who queued in the second before the shedding began.
+A quiet tenant's sales had a p99 of 162 to 188 ms in the floods, and its lookups 27 to 47 ms, both much as before. We have not traced where the rest of the goodput goes. The clients shared three starved cores.
+
+**The main job.** With `TOGETHER=1 scripts/bench-cpu`, a simple sale took 286, 290 and 280 µs before, and 317, 286 and 276 after. The skewed mix, beside other work, took 1,094, 917, 1,052, 1,003 and 1,280 before, and 1,160, 977, 1,064, 993 and 1,203 after.
+At 1,500 a second on the defaults, 10.1% were turned away before and 10.2% after, and the p99 of the cooler sales was 229 and 232 ms.
+
+## Not built
+- **A refusal before parsing.** Only a parsed statement is known to be one that may be refused. A prepare is never refused, and a flood of them queues with the open transactions.
+- **A fixed bound on open transactions.** On a saturated node they go before new ones, which bounds those that want a processor. Those that wait for rows are bounded by gates, and those that wait for the store only by connections.
+- **One policy for all shedding.** [The rules for a hot row](load-shedding.md) stay. They free a shared pool within a second, which a bound near the budget cannot do.

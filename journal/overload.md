@@ -6,6 +6,8 @@ Nothing stopped a statement that had begun.
 
 Package `tenant/quota` now has one queue in place of the regulator. `scripts/bench-overload` measures it.
 
+[A later page](one-ticket.md#the-door) replaces "the newest first", and the timeouts that added up.
+
 ## Who decides that a core is free
 
 | option | verdict |
