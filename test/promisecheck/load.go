@@ -264,14 +264,20 @@ func (w *worker) dawdle(slow bool) error {
 // failedSet would commit if it took effect by halves.
 const failedSet = "SET autocommit = 1, time_zone = 'nonsense'"
 
+// mayStayOpen reports whether a transaction may be open after the statement that was to end one. KILL QUERY can come before an implicit commit.
+func mayStayOpen(open, end string, reply error) bool {
+	return open != "BEGIN" || end == "BEGIN" || end == "COMMIT AND CHAIN" || code(reply) == 1317 && end != "COMMIT" && end != "ROLLBACK"
+}
+
 func (w *worker) explicit(slow bool) {
 	e := w.begin("txn", "explicit")
 	open, end := "BEGIN", []string{"COMMIT", "COMMIT", "COMMIT", "COMMIT", "ROLLBACK", "BEGIN", "COMMIT AND CHAIN", "DROP TABLE IF EXISTS absent", "ANALYZE TABLE ctr"}[w.IntN(9)]
 	if w.one(4) {
 		open, end = "SET autocommit = 0", []string{"COMMIT", "SET autocommit = 1"}[w.IntN(2)]
 	}
+	var err error // the reply to end
 	defer func() {
-		if open != "BEGIN" || end == "BEGIN" || end == "COMMIT AND CHAIN" {
+		if mayStayOpen(open, end, err) {
 			defer save(w.begin("other", "tidy"))
 			if w.exec("ROLLBACK") != nil || w.exec("SET autocommit = 1") != nil {
 				w.dead = true
@@ -338,7 +344,7 @@ func (w *worker) explicit(slow bool) {
 		}
 	}
 	e.Kind = "ended by " + end
-	err := w.exec(end)
+	err = w.exec(end)
 	if end != "ROLLBACK" {
 		w.finish(err)
 	} else if err == nil {
