@@ -99,7 +99,7 @@ All are from a shared machine with a load of 50 to 130, on four cores, so they a
 | the crowd's errors | 2,109 timeouts, 248 deadlocks | 31,669 refusals and deadlocks |
 | a `CALL` of eight transactions on those rows: p50; p99 | 1.8 s; 51 s | 17 s; 18 s |
 
-We did not time the other rows without the crowd in the same run. On virtual time they wait for nothing at all. The `CALL`'s median is worse, as procedures no longer have a queue of their own at the gate.
+We did not time the other rows without the crowd in the same run. On virtual time they wait for nothing at all. In this run procedures had no turns of their own at the gate, which made the `CALL`'s median worse. They now get every other permit again, as before. We have not measured that.
 
 **Overload.** `scripts/bench-overload -timeout 60s -offer 1,2,5,0.5 -settle 2s -duration 5s`, with the node on one core. "After" lacks the rule that none is refused within 150 ms.
 

@@ -23,5 +23,8 @@ func TestSlowOpenDatabasesStayWithinANodesMemory(t *testing.T) {
 	for i := range 1500 {
 		root.must(fmt.Sprint("create database e", i), fmt.Sprint("create table e", i, ".t (id int primary key)"))
 	}
+	if kept := heap() - before; kept > server.MinMemoryBytes {
+		t.Errorf("idle databases keep %d MiB on a node of 256", kept>>20)
+	}
 	eventually(t, "idle databases keep under half of a node's memory", func() bool { return heap()-before < server.MinMemoryBytes/2 })
 }

@@ -68,6 +68,19 @@ func TestHowLongEachWaitsAtAGate(t *testing.T) {
 	}
 }
 
+func TestAStatementThatHoldsItsDatabaseDoesNotWaitBehindABacklog(t *testing.T) {
+	inWorld(t, func(w *world) {
+		defer w.crowdAtGate("a", 100*contention.FirstPermits)()
+		began, holding := time.Now(), w.Begin(Options{})
+		defer holding.Abort()
+		holding.Advise(Statement{Holding: new(Hold).Urgency()})
+		w.get(holding, "a", Access{})
+		if waited := time.Since(began); waited > 2*contention.RoundTime {
+			w.Errorf("it waited for %v", waited)
+		}
+	})
+}
+
 func TestOpenTransactionsCannotKeepOthersOut(t *testing.T) {
 	inWorld(t, func(w *world) {
 		defer w.crowdAtGate("a", 0)()

@@ -54,6 +54,8 @@ type gate struct {
 	blocked      int // transactions that have used its rows, and are waiting for a lock
 	lastAdmitted era
 
+	holdingsTurn, mayHaveHolding bool // see nextLocked
+
 	trouble, returned int  // in this round
 	revised           bool // a round has ended in this era
 
@@ -115,8 +117,24 @@ func (g *gate) admitLocked(now era) {
 		g.lastAdmitted = now
 		g.out[0]++
 		g.admitted++
-		g.queue.Take(0).called <- now
+		g.queue.Take(g.nextLocked()).called <- now
 	}
+}
+
+// nextLocked returns the place of the next to be admitted. Every other permit is for the oldest statement that is Holding,
+// if there is one. Behind a long backlog of others, some would always be waiting, and would keep the database from moving.
+func (g *gate) nextLocked() int {
+	g.holdingsTurn = !g.holdingsTurn
+	if !g.holdingsTurn || !g.mayHaveHolding {
+		return 0
+	}
+	for i := range g.queue.Len() {
+		if g.queue.At(i).urgency != nil {
+			return i
+		}
+	}
+	g.mayHaveHolding = false
+	return 0
 }
 
 // endEraLocked revises the gate, and reports whether it is to stay closed.

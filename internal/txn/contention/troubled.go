@@ -119,6 +119,7 @@ func (all *gates) mergeLocked(g, other *gate) *gate {
 	if other.closed.Load() {
 		g.out[0], g.out[1] = g.out[0]+other.out[0], g.out[1]+other.out[1]
 		g.queue.Merge(&other.queue)
+		g.mayHaveHolding = g.mayHaveHolding || other.mayHaveHolding
 		all.closed = slices.DeleteFunc(all.closed, func(c *gate) bool { return c == other })
 	}
 	other.mergedInto.Store(g)
@@ -154,6 +155,7 @@ func (all *gates) join(g *gate, t ticket.Ticket, e *entrant) (waits bool) {
 		return false
 	}
 	g.queue.Join(t, e)
+	g.mayHaveHolding = g.mayHaveHolding || e.urgency != nil
 	g.admitLocked(all.now())
 	if len(e.called) > 0 {
 		return false
