@@ -32,7 +32,7 @@ That listing reads a manifest of every log in the index, so it is a command and 
 ## Adoption became dangerous
 
 A node only reads a log that was begun under another adoption. So `varve adopt` on a store that was being served, which used to be harmless, would have later nodes end the running nodes' logs without seals.
-The command now holds a contest with the last owner of the system database, and refuses if that has the same store. An owner that is paused or out of reach has no say, so the manual still says to stop every node.
+The command now holds a contest with the last owner of the system database, and refuses if that has the same store. An owner that is paused or out of reach has no say, so the command also [refuses a store whose quick logs have not ended](bugs/adoption-beside-a-paused-owner.md).
 
 ## Directory buckets
 

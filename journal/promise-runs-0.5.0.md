@@ -71,3 +71,58 @@ None is a loss or a wrong answer of this release.
 - Promises 8 to 10, 13, 22 to 25, 28, 31, 32, 50, 52, 56 to 59, 63 and 67 to 71, and the feed under faults.
 - Finalising an upgrade, and opening old formats (51).
 - 5,000 commits a second, a delay between zones, `--physical-host`, NTP, nodes on separate machines, and a real store.
+
+# The second check, after the quick log
+
+Another tester, who wrote none of the code, spent 35 minutes on what followed bba83122. That was the new path of a statement, unboxed values, the ticket and gates, forwarding's repeated fields,
+the quick log, run-ahead, the backup policy and staff privileges. **It found one way to lose commits, which is [now refused](bugs/adoption-beside-a-paused-owner.md), and no wrong answer.**
+Promises 80, 81 and 82 were new, and 28, 43 and 48 had changed. Everything shared four cores of a busy machine.
+
+## Runs under faults
+
+"Lists" is the checker above, with a backup policy in place of the command that follows. Its peers reached each other through relays that added 1 ms each way, since the kernel had no `netem`.
+
+| commit | checker | run | commits | faults | violations |
+|---|---|---|---|---|---|
+| 8de6c82d | promisecheck | log stores, three feeds and replicas; it drew no fault of the log stores alone | 18,545 | 6 | 0 |
+| 246d58b0 | promisecheck | rolling from 0.4.0, and finalised | 40,173 | 13 | 1,465 from 0.4.0's clock, and 2 of the checker's own |
+| 246d58b0 | lists | log stores that are cut off, for all nodes or for one, and emptied | 35,426 | 28 | 0 |
+| 8b92f340 | promisecheck | two faults at once, and two feeds | 16,746 | 9 | 0 |
+| 4b6efd70 | promisecheck | rolling from 0.4.0 with the dates of GCS, and finalised | 60,888 | 11 | 1, of idleness, unexplained |
+| cdc89e80 | lists | no log stores, and 132 changes of accounts and names | 23,637 | 17 | 0 |
+| 104faa39 | promisecheck | log stores that forget their seals, and a feed | 11,471 | 3 | 0 |
+
+## Aimed trials
+
+| trial | result |
+|---|---|
+| A store is adopted while its quick log's owner is paused, with etcd and without. | 3 and 5 acknowledged commits were lost. |
+| A policy runs through 77 renames, 34 drops, and 15 kills and pauses, of which 8 struck during a change of the log stores. Each replaced store is then destroyed. | 73 branches, 50 restores, and 79 databases from ten runs of `recover --all`, eight of them with `--to`, were exact. |
+| A copy of a live store is adopted, and given its original's log stores. Both nodes are killed. Then two log stores are lost with the original's node. | Neither lost a commit or gained the other's. In the end the main store lacked the last 2 s, and the backup 4.5 s. |
+| 3,445 random statements keep values in variables, sorts, windows, temporary tables, cursors and triggers, through moves. | All gave what bba83122 gives. Both builds differ from MySQL 8.4 in the places of a variable's zero, and in an aggregate of `TIME` values into JSON, which was not examined. |
+| 250 clients send long parameters, in both protocols, in transactions that meet at three rows, through two moves, with a timeout of 3 s. | 14,776 commits had the right values, after over 4,400 restarts. The longest statement took 3.4 s, and 0.8 s on other rows. |
+| Statements with side effects run on an empty cache, where shadows may run ahead of them. | All 92 replies were those of bba83122. The trial did not count the shadows. |
+| An account with all three staff privileges makes 227 attempts to see a tenant's values, or to name a store of its own. | It saw none, though `SUPER` saw the key of the contended row. |
+| `KILL QUERY` races with DDL in a transaction, 2,740 times. | The transaction was committed just when the reply said so. |
+
+## Finds
+
+- **The checker's mistake.** After error 1317 from DDL whose implicit commit had not begun, promisecheck went on in the open transaction, and blamed the reads of its own writes. It now rolls back.
+- **0.4.0's clock** dated commits ahead, as in the first check. The last such commit came four seconds after the old node that followed the store's clock began to stop.
+- **The nodes once did not fall silent within 90 s**, after a restart at which they opened about 300 databases. The bucket had not been kept, so the requests are unknown. A trial with 300 databases, of which 270 were dropped, was silent within 20 s. It then had bursts of housekeeping, as did bba83122.
+- **In promisecheck, reads of one table often wait out their 50 s while a `LOCK TABLES` is queued**, so a stop can take nearly a minute. That also happens when 0.4.0 is the owner. What holds the lock was not found.
+
+## Changed tests
+
+No seed, excuse or catcher of a planted bug was loosened. These became a little less strict:
+
+- `make verify-quick-log` went from seven kinds of fault to three.
+- The simulation's peeks and collections accept "too few log stores" even when none is cut off.
+- The test of open databases' memory waits for the heap to fall to half of the former limit, and had stopped bounding it at once. 104faa39 brought that back.
+- The gates' tests had lost the case of a statement that holds its database behind a backlog. 104faa39 brought back the case and the behaviour.
+
+## Not exercised
+
+- Promises 8 to 10, 13, 22 to 25, 31, 32, 50, 52, 58, 63 and 67 to 71, except as promisecheck covers them. Of 28, that the oldest transaction is never a victim. Of 81, the three days, and that a closed database causes no request.
+- A roll back to 0.4.0, which neither rolling run drew. The stores and backups of old formats (51), frozen clocks, and a quick log under an overload.
+- 5,000 commits a second, addresses other than 127.0.0.1, separate machines, and a real store or directory bucket.
