@@ -12,6 +12,13 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 ## Since release 0.4.0
 
+- [A new account stopped a busy database](a-new-account-stopped-a-busy-database.md)
+- [A starting node gave up each request too soon](a-starting-node-gave-up-each-request-too-soon.md)
+- [Adopting a store beside a paused owner lost commits](adoption-beside-a-paused-owner.md)
+- [An idle database left a gap in its backup](an-idle-database-left-a-gap-in-its-backup.md)
+- [An impostor could ask for a command's password](an-impostor-could-ask-for-the-password.md)
+- [An ENUM in a subquery of numbers](enum-in-a-subquery-of-numbers.md)
+- [Idle databases took a small node past `--memory`](open-databases-passed-the-memory.md)
 - [256 branches took away every restore](branches-took-away-restores.md)
 - [A counter showed one number to several open transactions](a-counter-showed-one-number-twice.md)
 - [A dropped database stayed in the disk cache](a-dropped-database-stayed-in-the-disk-cache.md)
