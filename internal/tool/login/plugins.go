@@ -2,11 +2,14 @@ package login
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha1"
+	"crypto/sha256"
+	"crypto/subtle"
 	"crypto/x509"
 	"encoding/pem"
 
-	vitess "github.com/dolthub/vitess/go/mysql"
 	"github.com/go-sql-driver/mysql"
 )
 
@@ -43,7 +46,11 @@ func (s *sender) ContinuationAuth(_ context.Context, packet, salt []byte, auth *
 	if !ok {
 		return nil, mysql.ErrMalformPkt
 	}
-	return vitess.EncryptPasswordWithPublicKey(salt[:saltBytes], []byte(auth.Password()), key)
+	masked := append([]byte(auth.Password()), 0)
+	for i := range masked {
+		masked[i] ^= salt[i%saltBytes]
+	}
+	return rsa.EncryptOAEP(sha1.New(), rand.Reader, key, masked, nil)
 }
 
 // cachingSHA2 sends a scramble, and then the password if the server cannot check that.
@@ -53,8 +60,14 @@ type cachingSHA2 struct{ full sender }
 func (*cachingSHA2) InitAuth(_ context.Context, salt []byte, auth *mysql.AuthContext) ([]byte, error) {
 	if len(salt) < saltBytes {
 		return nil, mysql.ErrMalformPkt
+	} else if auth.Password() == "" {
+		return nil, nil
 	}
-	return vitess.ScrambleCachingSha2Password(salt[:saltBytes], []byte(auth.Password())), nil
+	once := sha256.Sum256([]byte(auth.Password()))
+	twice := sha256.Sum256(once[:])
+	scramble := sha256.Sum256(append(twice[:], salt[:saltBytes]...))
+	subtle.XORBytes(scramble[:], scramble[:], once[:])
+	return scramble[:], nil
 }
 
 // ContinuationAuth implements mysql.AuthPlugin.
