@@ -26,7 +26,7 @@ prepare: compile previous $(STORES) bin/staticcheck
 
 compile: build
 	go list -test -export -tags $(TAGS),invariants ./... >/dev/null
-	CGO_ENABLED=1 go list -race -test -export -tags $(TAGS),invariants ./... >/dev/null
+	scripts/with-race go list -race -test -export -tags $(TAGS),invariants ./... >/dev/null
 
 previous: build
 	scripts/build-previous
@@ -153,7 +153,7 @@ known-bugs: build
 
 # The processes that the tests start have the detector too.
 race: race-test race-cluster race-server race-sql race-rest
-RACE = CGO_ENABLED=1 $(GO_TEST) -race -short -timeout 1h
+RACE = scripts/with-race $(GO_TEST) -race -short -timeout 1h
 
 # These run clusters with real leases, and the detector slows them tenfold. So they do not share their cores.
 race-test race-cluster race-server: race-%:

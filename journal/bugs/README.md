@@ -12,6 +12,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 ## Since release 0.4.0
 
+- [The race detector crashed in virtual time](the-race-detector-crashed-in-virtual-time.md)
 - [A new account stopped a busy database](a-new-account-stopped-a-busy-database.md)
 - [A starting node gave up each request too soon](a-starting-node-gave-up-each-request-too-soon.md)
 - [Adopting a store beside a paused owner lost commits](adoption-beside-a-paused-owner.md)
@@ -824,7 +825,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [Stalled readers of a feed hung a neighbour](stalled-readers-of-a-feed-hung-a-neighbour.md)
 - [Statements behind a BEGIN that had failed were committed alone](statements-behind-a-failed-begin-autocommitted.md)
 - [Statements passed a `READ` lock](statements-passed-a-read-lock.md)
-- [Statements waited 150 s on a node that was both overloaded and short of processors (not fixed)](procedures-and-reads-starve-on-a-starved-and-overloaded-node.md)
+- [Statements waited 150 s on a node that was both overloaded and short of processors](procedures-and-reads-starve-on-a-starved-and-overloaded-node.md)
 - [Stored bytes rise by 0.9% a retention with two million images](not-a-bug-stored-bytes-rise-slowly-at-peak.md)
 - [Stored definitions were parsed outside the memory budget](stored-definitions-were-parsed-outside-the-budget.md)
 - [Suspension confused statements that began alike, and logged their values](suspension-confused-statements-and-logged-their-values.md)
