@@ -91,6 +91,7 @@ Promises 80, 81 and 82 were new, and 28, 43 and 48 had changed. Everything share
 | 4b6efd70 | promisecheck | rolling from 0.4.0 with the dates of GCS, and finalised | 60,888 | 11 | 1, of idleness, unexplained |
 | cdc89e80 | lists | no log stores, and 132 changes of accounts and names | 23,637 | 17 | 0 |
 | 104faa39 | promisecheck | log stores that forget their seals, and a feed | 11,471 | 3 | 0 |
+| 104faa39 | | rolling to and from 0.4.0 | 21,895 | 29 | 0 |
 
 ## Aimed trials
 
@@ -124,5 +125,5 @@ No seed, excuse or catcher of a planted bug was loosened. These became a little 
 ## Not exercised
 
 - Promises 8 to 10, 13, 22 to 25, 31, 32, 50, 52, 58, 63 and 67 to 71, except as promisecheck covers them. Of 28, that the oldest transaction is never a victim. Of 81, the three days, and that a closed database causes no request.
-- A roll back to 0.4.0, which neither rolling run drew. The stores and backups of old formats (51), frozen clocks, and a quick log under an overload.
+- The stores and backups of old formats (51), frozen clocks, and a quick log under an overload.
 - 5,000 commits a second, addresses other than 127.0.0.1, separate machines, and a real store or directory bucket.

@@ -71,3 +71,42 @@ At `locked` and on the defaults it is the queue at a few hot rows, which are off
 - **Fewer threads.** With the least number of processors at 2 in place of 8, a `CALL` took 1,030, 1,065 and 1,081 µs, against 0.4.0's 1,062, 1,131 and 1,142. The ranges overlap, and that build had other changes.
   Several pools of workers and the admission of statements are sized by that number too, so it is not a change of one constant. It was left out.
 - **A wrong guess.** The first runs had a profiler on for half of their time, and we blamed it for 0.4.0's p99 of 286 to 614 ms as a `CALL`. Without it that was 408 to 1,314.
+
+## After the statement path was rebuilt
+`cdc89e80` has the split session, unboxed values, the ticket and run-ahead. It took turns with `bba83122`, which has none of them, on the same kind of machine. The host withheld up to 1%.
+The rows for `locked` and the defaults compare `472fd63c` with `45ac76ee`, which adds only the ticket, in runs of 15 s.
+
+| | before: p50 | p99 | CPU, µs | after: p50 | p99 | CPU, µs | against the limit: typical; slowest 1% |
+|---|---|---|---|---|---|---|---|
+| `CALL` | 110, 112, 111 | 172, 172, 173 | 1,118, 1,171, 1,061 | 111, 112, 111 | 172, 173, 166 | 1,081, 1,102, 1,084 | 1.14; 1.06-1.11 |
+| `pipelined` | 125, 124, 123 | 182, 185, 183 | 1,451, 1,476, 1,417 | 127, 123, 121 | 181, 178, 181 | 1,450, 1,413, 1,416 | 1.16; 1.08-1.10 |
+| `locked` | 125, 125, 123 | 315, 289, 284 | 1,464, 1,479, 1,438 | 123, 122, 125 | 329, 264, **366** | 1,421, 1,408, 1,394 | |
+| the defaults | 121, 121, 122 | 324, 314, 319 | 1,567, 1,591, 1,595 | 121, 123, 121 | 325, 327, 328 | 1,539, 1,586, 1,512 | |
+
+An earlier series, at `d7271fbc`, gave `pipelined` a p99 of **204**, 181 and 181 ms, against 188, 182 and 182. The host withheld 2% in the bad run.
+
+**The wait did not move, and every target in the table is still missed.** A transaction still spends 108 to 124 ms in its commit at the owner, 2 to 13 in its other statements and its read, and 1.1 to 1.4 computing.
+The CPU at this load hardly moved either. In a forwarder's profile, on a busy machine, half of it is system calls and Go's scheduler, which the rebuilding does not touch.
+
+On one saturated core it did fall, by about a tenth. These are µs for a commit, with the witness on the same core, and MariaDB 10.11 running at the same time on another.
+
+| | before | MariaDB | after | MariaDB |
+|---|---|---|---|---|
+| the simple sale | 401, 413, 374 | 434, 430, 473 | 346, 399, 387 | 384, 462, 407 |
+| the mix, prepared | 598, 608, 556 | 708, 625, 653 | 494, 572, 626 | 597, 703, 585 |
+| the mix, as text | 704, 607, 621 | 720, 682, 720 | 550, 621, 577 | 644, 845, 678 |
+
+The ranges overlap, and the cores differ by as much as the builds do. **The target of twice MariaDB's commits is missed**, at 0.9 to 1.4.
+
+## With a quick log
+These are of `c143385f`, with simulated log stores whose median is 5 ms. The host withheld from 0 to 10% in the first two cases, and the worst runs are those in which it withheld most.
+
+| case | p50 | p99 | withheld, % | $ a month | target |
+|---|---|---|---|---|---|
+| `log-call` | 24, 28, 31 | 40, 55, 93 | 0, 3, 7 | 1,260-1,309 | p99 25: **missed** |
+| `log-pipelined` | 54, 38, 40 | 1,361, 67, 136 | 10, 1, 5 | 1,246-1,309 | p99 25: **missed** |
+| `log-alone` | 14, 15, 14 | 20, 23, 20 | 0 | 610-648 | p50 8: **missed** |
+| `log-row`: 95, 90 and 97 commits a second | 99, 104, 97 | 117, 121, 115 | 0 | 812-885 | 120 a second: **missed** |
+
+One connection's commit takes 13 ms at the owner, where [the log alone](quick-log.md) takes 6.4. [About 4 ms](log-stores.md) is the witness. At 5,000 a second it takes 20 to 29, where the log alone takes about 11, and we have not traced the rest.
+A pipelined sale also has six forwarded statements, which take 10 ms between them, so it cannot reach 25 ms through another zone.
