@@ -120,10 +120,10 @@ verify: build
 
 # Both checkers again, with log stores. For all the faults, give either of the plain targets the flag for a quick log.
 verify-quick-log: build
-	bin/varve verify --quick-log --duration 90s --faults cut-two-log-stores,forget-seals,lose-zone
+	bin/varve verify --quick-log --duration 150s --faults cut-two-log-stores,forget-seals,lose-zone
 
 promisecheck-quick-log:
-	$(MAKE) promisecheck DURATION=90s FLAGS='-quick-log -tenants 8 -faults cut-two-log-stores,empty-log-store,forget-seals,lose-zone'
+	$(MAKE) promisecheck DURATION=150s FLAGS='-quick-log -tenants 8 -faults cut-two-log-stores,empty-log-store,forget-seals,lose-zone'
 
 verify-pipelined: build
 	bin/varve verify --duration 40s --pipelined

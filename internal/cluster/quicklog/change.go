@@ -82,7 +82,7 @@ func (k *Keeper) change(ctx context.Context, urls []string, mayReplace func(syst
 			return system.Change{}, errOvertaken
 		}
 		change := &system.ClusterChange{Old: state.Cluster, New: state.Cluster}
-		change.New.LogStores = system.ChooseLogStores(set, adoption)
+		change.New.LogStores = k.withLeft(system.ChooseLogStores(set, adoption), old)
 		return system.Change{Cluster: change}, nil
 	})
 	if recorded.Chosen && !errors.Is(err, errOvertaken) { // after another error, the change may have been made

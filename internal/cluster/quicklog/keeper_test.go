@@ -285,3 +285,23 @@ func TestAnAdoptedCopyLeavesItsOriginalsStoresAlone(t *testing.T) {
 		}
 	})
 }
+
+// No listing shows a log here, as none may show one that has just begun.
+func TestAStoreIsNeededForAsLongAsListingsMayHideItsLogs(t *testing.T) {
+	inCluster(t, func(t *testing.T, cl *cluster) {
+		n := cl.start(abc...)
+		expectNeeded := func(after time.Duration, want ...string) {
+			t.Helper()
+			time.Sleep(after)
+			if got, err := cl.start().StillNeeded(t.Context()); err != nil || !slices.Equal(got, want) {
+				t.Errorf("a new node says that %q are needed, and not %q: %v", got, want, err)
+			}
+		}
+		expectNeeded(0)
+		must(t, n.Choose(t.Context(), []string{a, b, d}))
+		expectNeeded(objstore.StaleFor/2, c)
+		must(t, n.Choose(t.Context(), []string{"sim://log-4", b, d}))
+		expectNeeded(objstore.StaleFor, a, c)
+		expectNeeded(5 * time.Second)
+	})
+}

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/sharedlog"
-	"github.com/varvedb/varve/internal/objstore/logstore"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 const (
@@ -17,15 +20,40 @@ const (
 	// endLimit bounds one round of ending logs, and endRounds how many follow one change.
 	endLimit  = time.Minute
 	endRounds = 10
+	// hiddenFor is how long after a change a listing may still lack a log in the former stores. A node can begin one until it next looks at the choice.
+	hiddenFor = objstore.StaleFor + 2*lookEvery
 )
 
-// StillNeeded returns the URLs of the stores that are not in the cluster's choice, or not with that marker, and hold a log
-// that has not ended. If there are any, it has those logs ended, in case the node that changed the choice has not lived to.
-func (k *Keeper) StillNeeded(ctx context.Context) (urls []string, _ error) {
-	current, stranded, err := k.stranded(ctx)
+// withLeft records in a new choice which stores it leaves.
+func (k *Keeper) withLeft(choice, old system.LogStores) system.LogStores {
+	now := k.cfg.System.Now()
+	left := latelyLeft(old, now)
+	for _, ref := range old.Set() {
+		if !slices.Contains(choice.Set(), ref) && !slices.Contains(left, ref.URL) {
+			left = append(left, ref.URL)
+		}
+	}
+	choice.Left, choice.Changed = strings.Join(left, ","), base.TimestampOf(now)
+	return choice
+}
+
+// latelyLeft returns the stores that may hold a log which no listing shows yet.
+func latelyLeft(choice system.LogStores, now time.Time) []string {
+	if choice.Left == "" || now.Sub(choice.Changed.Time()) > hiddenFor {
+		return nil
+	}
+	return strings.Split(choice.Left, ",")
+}
+
+// StillNeeded returns the URLs of the stores that are not in the cluster's choice, or not with that marker, and may hold a log
+// that has not ended. If it finds such logs, it has them ended, in case the node that changed the choice has not lived to.
+func (k *Keeper) StillNeeded(ctx context.Context) ([]string, error) {
+	listedAfter := k.cfg.System.Now()
+	choice, stranded, err := k.stranded(ctx)
+	urls := latelyLeft(choice, listedAfter)
 	for _, m := range stranded {
 		for _, ref := range m.Stores {
-			if !slices.Contains(current, ref) {
+			if !slices.Contains(choice.Set(), ref) {
 				urls = append(urls, ref.URL)
 			}
 		}
@@ -41,18 +69,18 @@ func (k *Keeper) collector() sharedlog.Collector {
 	return sharedlog.Collector{Store: k.cfg.MainClient, LogStores: k.cfg.Pool, Clock: k.cfg.System.Clock()}
 }
 
-// stranded returns the stores of the present choice, and the logs that are still open in others.
-func (k *Keeper) stranded(ctx context.Context) (logstore.Set, []*sharedlog.Manifest, error) {
+// stranded returns the present choice, and the logs that are still open in other stores.
+func (k *Keeper) stranded(ctx context.Context) (none system.LogStores, _ []*sharedlog.Manifest, _ error) {
 	state, err := k.cfg.System.Refresh(ctx)
 	if err != nil || !state.Cluster.LogStores.Chosen { // then there has never been a quick log
-		return nil, nil, err
+		return none, nil, err
 	}
 	choice, err := k.own(ctx, state.Cluster.LogStores)
 	if err != nil {
-		return nil, nil, err
+		return none, nil, err
 	}
 	stranded, err := k.collector().Stranded(ctx, choice.Set())
-	return choice.Set(), stranded, err
+	return choice, stranded, err
 }
 
 func (k *Keeper) endStrandedSoon() {

@@ -9,7 +9,7 @@ import (
 type LogStores struct {
 	// Stores are those for new commits. If there are none, the log is in the main store.
 	Stores []LogStore `json:"stores"`
-	// StillNeeded are the URLs of others, which hold a log that has not ended.
+	// StillNeeded are the URLs of others, which may hold a log that has not ended.
 	StillNeeded []string `json:"still_needed"`
 }
 
@@ -33,7 +33,7 @@ func (l LogStores) String() string {
 		}
 	}
 	for _, url := range l.StillNeeded {
-		lines = append(lines, fmt.Sprintf("leaving  %s: keep it for now, as it holds a log that has not ended", url))
+		lines = append(lines, fmt.Sprintf("leaving  %s: keep it for now, as it may hold a log that has not ended", url))
 	}
 	return strings.Join(lines, "\n")
 }

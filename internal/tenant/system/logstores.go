@@ -3,6 +3,7 @@ package system
 import (
 	"slices"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/objstore/logstore"
 )
 
@@ -14,6 +15,9 @@ type LogStores struct {
 	Adoption string `json:"adoption,omitempty"`
 	// Stores is an array so that settings can be compared. Those that are not used are zero.
 	Stores [3]logstore.Ref `json:"stores,omitzero"`
+	// Left has the URLs, with commas between them, of the stores that had lately been replaced or given new markers at the time Changed.
+	Left    string         `json:"left,omitempty"`
+	Changed base.Timestamp `json:"changed,omitempty"`
 }
 
 // ChooseLogStores returns the record of a set, which may be empty.
