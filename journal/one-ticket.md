@@ -49,6 +49,15 @@ Two changes were needed to get that far. Each was measured by itself, with 1,000
 | One whose reads went stale at the gate gives its permit back, and its failure is no trouble | "10 reads, then 3 of 200": 215 in the second second | 1,434 |
 | A wait by one that has passed the gate marks its row too | "10 of 5,000": 3,797 in the fourth second | 6,091 |
 
+### An orderly convoy closed a gate
+A gate first closed whenever its rows had over twice as much trouble as commits. But sales that lock a photo and then one hot account tangle too, behind a client that pauses. In `TestSurveyPipelining`,
+one round had 128 units of trouble and 18 commits of those rows, while the database had 174. A new gate's first round had no commits at all, since its rows had only just been marked.
+So 10,559 sales were held back, or 680 with pipelining, though none deadlocked.
+
+Now the whole database must have had as bad a round, which was the rule of the one gate, or else the rows must be in disorder. That takes 64 failures in a round, or three deadlocks at most 10 s apart.
+The pipelined sales had 26 failures in one round, so a few would not do. The database's ratio alone leaves a crowd beside healthy traffic without a gate, as `TestACrowdIsGatedBesideHealthyTraffic` shows.
+Without pipelining, the survey went from 3,523 sales a second with a median of 1,050 ms, in one run, to 4,843-4,918 and 99-105 ms, in twelve.
+
 ### A jammed gate
 A permit lapses after 100 to 200 ms, so that an idle client keeps nobody out. But then a gate lets in at least ten a second. On a starved node the rows served fewer, so the convoy formed behind the gate,
 where nothing bounded it. We had not foreseen that: the flooded check showed 740 transactions in the rows' queues, and 143 at the gate. A gate now admits only one a second while its rows have as many blocked as it has permits.

@@ -257,6 +257,45 @@ func TestAConvoyIsBoundedAndHoldsUpNoOtherRow(t *testing.T) {
 	}
 }
 
+// The database as a whole commits far more often than the crowd has trouble.
+func TestACrowdIsGatedBesideHealthyTraffic(t *testing.T) {
+	const length = 3 * time.Second
+	for name, crowd := range map[string]func(*world){
+		"deadlocks": func(w *world) { convoy{clients: 300, rows: 60, locks: 2}.run(w, length) },
+		"failures": func(w *world) {
+			for range length / (10 * ms) {
+				loser, winner := w.Begin(Options{}), w.Begin(Options{OneShot: true})
+				w.get(loser, "a", Access{})
+				winner.Put(w.Context(), []byte("a"), value(time.Now().String()))
+				winner.Commit(w.Context())
+				loser.Put(w.Context(), []byte("b"), value(""))
+				loser.Commit(w.Context())
+				loser.Abort()
+				time.Sleep(10 * ms)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				var all sync.WaitGroup
+				all.Go(func() { crowd(w) })
+				closed := false
+				for i := range int(length / (ms / 2)) {
+					tx := w.Begin(Options{})
+					tx.Put(w.Context(), rowKey('h', i), value(""))
+					tx.Commit(w.Context())
+					time.Sleep(ms / 2)
+					closed = closed || contention.GatesOf(&w.contention).Closed > 0
+				}
+				all.Wait()
+				if !closed {
+					w.Error("no gate closed")
+				}
+			})
+		})
+	}
+}
+
 // Permits lapse faster than these rows can serve their holders.
 func TestSlowClientsGatherAtTheGateAndNotBehindIt(t *testing.T) {
 	inWorld(t, func(w *world) {

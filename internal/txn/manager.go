@@ -55,7 +55,7 @@ func (m *Manager) init() *Manager {
 	m.holds = &holds{}
 	m.recent.init(recentCommitsBytes)
 	m.uploads.init()
-	m.contention.Init(m.source)
+	m.contention.Init(m.source, m.commits.Load)
 	return m
 }
 

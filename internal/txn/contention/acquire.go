@@ -228,6 +228,7 @@ func (s *Scheduler) await(ctx context.Context, r lock.Request, acquire func(cont
 	if mayHide && len(s.locks.Lost()) > 0 || errors.Is(err, lock.ErrYield) {
 		return ErrConflict // the order of the client's statements is not at fault
 	}
+	s.shared.gates.noteDeadlock(&s.admission)
 	return err
 }
 

@@ -19,9 +19,10 @@ type Controller struct {
 	predictions atomic.Uint64
 }
 
-// Init must come before any other use.
-func (c *Controller) Init(d lock.Database) {
-	c.locks.Database, c.turnstiles.Database, c.gates.climate = d, d, &c.hotRows.climate
+// Init must come before any other use. Gates call commits to learn how many transactions have been appended.
+func (c *Controller) Init(d lock.Database, commits func() uint64) {
+	c.locks.Database, c.turnstiles.Database = d, d
+	c.gates.climate, c.gates.commits = &c.hotRows.climate, commits
 }
 
 // Hurry lets the statements that have these urgencies pass all others, until calm is called.

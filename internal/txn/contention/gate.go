@@ -56,8 +56,11 @@ type gate struct {
 
 	holdingsTurn, mayHaveHolding bool // see nextLocked
 
-	trouble, returned int  // in this round
-	revised           bool // a round has ended in this era
+	deadlocks    int // see deadlocksLocked
+	lastDeadlock era
+
+	trouble, failures, returned int  // in this round
+	revised                     bool // a round has ended in this era
 
 	admitted  int     // in this era
 	standing  int     // how many eras in a row have ended with a queue
@@ -97,9 +100,17 @@ func (g *gate) root() *gate {
 
 func (g *gate) jammedLocked() bool { return g.blocked >= max(g.permits, minJam) }
 
+// deadlocksLocked returns how many deadlocks the rows have had since they last went for markLife without one.
+func (g *gate) deadlocksLocked(now era) int {
+	if now-g.lastDeadlock >= markLife {
+		return 0
+	}
+	return g.deadlocks
+}
+
 func (g *gate) endRoundLocked() (trouble, commits int) {
 	trouble, commits = g.trouble, int(g.commits.Swap(0))
-	g.trouble, g.returned = 0, 0
+	g.trouble, g.failures, g.returned = 0, 0, 0
 	return trouble, commits
 }
 

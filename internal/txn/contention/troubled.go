@@ -20,8 +20,12 @@ const (
 	// Trouble is counted in units of which one for each commit is too many. Throughput
 	// peaks at about one tangle in four commits, or one failure for each.
 	tangleTrouble, failureTrouble = 4, 1
-	// A gate closes after this much trouble, if its rows had under half as many commits meanwhile.
+	// A gate closes after this much trouble, if its rows had under half as many commits meanwhile. But a convoy that takes its
+	// locks in one order tangles too, behind one slow client, and a gate would only delay it. So the whole database must be
+	// doing as badly, or else the rows must be in disorder.
 	troubleToClose = 128
+	// Rows are in disorder after this many failures in a round, or this many deadlocks, each within markLife of the last.
+	disorderlyFailures, disorderlyDeadlocks = troubleToClose / 2, 3
 
 	markSlots = 1 << 14
 	// markLife is how long a row stays behind its gate after its last trouble.
@@ -31,6 +35,7 @@ const (
 // gates holds a database's gates. While it has had no trouble of late, it costs one atomic load, and no memory.
 type gates struct {
 	climate           *climate
+	commits           func() uint64 // how many the database has appended
 	heldBack, refused atomic.Uint64
 
 	marks atomic.Pointer[[markSlots]atomic.Pointer[mark]] // by hash; the latest has the slot
@@ -39,6 +44,11 @@ type gates struct {
 	mu          sync.Mutex
 	closed      []*gate
 	lastTrouble era
+
+	// The whole database has rounds of its own.
+	trouble       int
+	commitsBefore uint64
+	thrashing     bool // in the last round
 }
 
 // mark says that a row has had trouble. It never changes.
@@ -85,16 +95,32 @@ func (all *gates) note(g *gate, trouble int, failsReads bool, spans ...kv.Span) 
 	for _, span := range spans {
 		all.markLocked(span, g, failsReads)
 	}
+	all.judgeDatabaseLocked(trouble)
 	g.trouble += trouble
+	if failsReads {
+		g.failures += trouble / failureTrouble
+	}
 	if g.closed.Load() || g.trouble < troubleToClose {
 		return g
 	}
-	if trouble, commits := g.endRoundLocked(); trouble > 2*commits {
+	disorderly := g.failures >= disorderlyFailures || g.deadlocksLocked(all.now()) >= disorderlyDeadlocks
+	if trouble, commits := g.endRoundLocked(); trouble > 2*commits && (disorderly || all.thrashing) {
 		g.permits, g.out, g.lastWait, g.standing = firstPermits, [2]int{}, time.Now(), 0
 		g.closed.Store(true)
 		all.closed = append(all.closed, g)
 	}
 	return g
+}
+
+// judgeDatabaseLocked adds trouble to the database's round, and ends the round if that makes enough to judge by.
+func (all *gates) judgeDatabaseLocked(trouble int) {
+	all.trouble += trouble
+	if all.trouble < troubleToClose {
+		return
+	}
+	commits := all.commits()
+	all.thrashing = all.trouble > 2*int(commits-all.commitsBefore)
+	all.trouble, all.commitsBefore = 0, commits
 }
 
 func (all *gates) markLocked(span kv.Span, g *gate, failsReads bool) {
@@ -114,7 +140,8 @@ func (all *gates) mergeLocked(g, other *gate) *gate {
 	if !g.closed.Load() { // the other is usually the larger, which keeps the chains short
 		g, other = other, g
 	}
-	g.trouble, g.blocked = g.trouble+other.trouble, g.blocked+other.blocked
+	g.trouble, g.failures, g.blocked = g.trouble+other.trouble, g.failures+other.failures, g.blocked+other.blocked
+	g.deadlocks, g.lastDeadlock = g.deadlocksLocked(all.now())+other.deadlocksLocked(all.now()), max(g.lastDeadlock, other.lastDeadlock)
 	g.commits.Add(other.commits.Load())
 	if other.closed.Load() {
 		g.out[0], g.out[1] = g.out[0]+other.out[0], g.out[1]+other.out[1]
@@ -236,6 +263,17 @@ func (all *gates) setBlocked(a *admission, blocked bool) {
 	}
 	g.blocked--
 	g.admitLocked(all.now())
+}
+
+// noteDeadlock hears that a transaction has lost a deadlock, for which the order of its statements is at fault.
+func (all *gates) noteDeadlock(a *admission) {
+	if a.gate == nil {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	g := a.gate.root()
+	g.deadlocks, g.lastDeadlock = g.deadlocksLocked(all.now())+1, all.now()
 }
 
 // noteFailure reports the reads that have failed a transaction's attempts.
