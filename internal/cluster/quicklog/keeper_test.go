@@ -302,6 +302,7 @@ func TestAStoreIsNeededForAsLongAsListingsMayHideItsLogs(t *testing.T) {
 		expectNeeded(objstore.StaleFor/2, c)
 		must(t, n.Choose(t.Context(), []string{"sim://log-4", b, d}))
 		expectNeeded(objstore.StaleFor, a, c)
+		must(t, n.Choose(t.Context(), []string{"sim://log-4", b, d})) // which leaves no store
 		expectNeeded(5 * time.Second)
 	})
 }

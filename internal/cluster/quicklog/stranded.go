@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/objstore/logstore"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -26,14 +27,13 @@ const (
 
 // withLeft records in a new choice which stores it leaves.
 func (k *Keeper) withLeft(choice, old system.LogStores) system.LogStores {
-	now := k.cfg.System.Now()
-	left := latelyLeft(old, now)
-	for _, ref := range old.Set() {
-		if !slices.Contains(choice.Set(), ref) && !slices.Contains(left, ref.URL) {
-			left = append(left, ref.URL)
-		}
+	choice.Left, choice.Changed = old.Left, old.Changed // so that repeating a choice does not prolong the wait
+	leaving := slices.DeleteFunc(old.Set(), func(ref logstore.Ref) bool { return slices.Contains(choice.Set(), ref) })
+	if len(leaving) > 0 {
+		now := k.cfg.System.Now()
+		left := slices.Compact(slices.Sorted(slices.Values(append(latelyLeft(old, now), leaving.URLs()...))))
+		choice.Left, choice.Changed = strings.Join(left, ","), base.TimestampOf(now)
 	}
-	choice.Left, choice.Changed = strings.Join(left, ","), base.TimestampOf(now)
 	return choice
 }
 
