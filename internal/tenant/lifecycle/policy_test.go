@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +47,7 @@ type region struct {
 	keeper       *lifecycle.Keeper
 	stopKeeper   func()
 	adoption     string
-	processes    int
+	processes    atomic.Int64
 }
 
 func withRegion(t *testing.T, seed uint64, test func(*region)) {
@@ -68,10 +69,10 @@ func newRegion(t testing.TB, seed uint64, vault *simstore.Store) *region {
 	return g
 }
 
-func (g *region) process() string { return fmt.Sprintf("%p-%d", g, g.processes) }
+func (g *region) process() string { return fmt.Sprintf("%p-%d", g, g.processes.Load()) }
 
 func (g *region) start(t testing.TB) {
-	g.processes++
+	g.processes.Add(1)
 	r, process := &rig{t: t, ctx: t.Context()}, g.process()
 	cfg := dbtest.NewEnv(t, g.store.Bucket(process)).EnvConfig
 	cfg.OpenStore = func(context.Context, string) (objstore.Bucket, error) { return g.vault.Bucket(process), nil }
@@ -94,7 +95,7 @@ func (g *region) start(t testing.TB) {
 	g.stopKeeper = stopKeeper
 	t.Cleanup(r.stop)
 	t.Cleanup(stopKeeper)
-	if g.processes > 1 {
+	if g.processes.Load() > 1 {
 		r.state()
 	}
 }
